@@ -1,6 +1,7 @@
 #include "alarms/evaluation.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_map>
 
 #include "alarms/settings.h"
@@ -57,6 +58,10 @@ void record_elements(const std::map<Id, double>& elements, Alarm& alarm) {
   alarm.clear_is_recovery_unconfirmed();
 }
 
+std::int64_t get_start_snapshot_id(const Alarm& alarm) {
+  return alarm.is_start_unknown() ? 0 : alarm.first_snapshot_id();
+}
+
 // At the limit, evicts the oldest acknowledged alarm, or else the oldest.
 void append_cleared_alarm(Alarm alarm, AlarmState& state) {
   auto& cleared = *state.mutable_cleared_alarms();
@@ -83,6 +88,10 @@ class Evaluation {
         foreign_(foreign) {}
 
   void update_state() && {
+    for (const Alarm& violation : state_.deferred_violations()) {
+      deferred_starts_[{violation.feeder_id(), violation.kind()}] = violation.first_snapshot_id();
+    }
+    state_.clear_deferred_violations();
     std::ranges::for_each(state_.open_alarms(), std::bind_front(&Evaluation::add_tracker, this));
     state_.clear_open_alarms();
     state_.clear_untracked_element_count();
@@ -94,11 +103,24 @@ class Evaluation {
     for (auto& [key, tracker] : trackers_) {
       store_alarm(tracker);
     }
+    for (const FeederKey& key :
+         deferred_keys_ | std::views::take(kOpenAlarmLimit - std::min(trackers_.size(), kOpenAlarmLimit))) {
+      Alarm& violation = *state_.add_deferred_violations();
+      violation.set_feeder_id(key.first);
+      violation.set_kind(key.second);
+      violation.set_first_snapshot_id(deferred_starts_.at(key));
+    }
   }
 
  private:
-  [[nodiscard]] ForeignAlarms::Claim make_claim(const Alarm& alarm) const {
-    return {{!alarm.has_id(), alarm.first_snapshot_id(), area_}, snapshot_id_};
+  [[nodiscard]] ForeignAlarms::Claim make_claim(const Alarm& alarm, std::int64_t start_snapshot_id) const {
+    return {{!alarm.has_id(), alarm.first_snapshot_id(), area_}, snapshot_id_, start_snapshot_id};
+  }
+
+  // Returns the earlier of `start_snapshot_id` and the start of the violations that are left to other areas.
+  [[nodiscard]] std::int64_t extend_start(const FeederKey& key, std::int64_t start_snapshot_id) const {
+    const auto entry = deferred_starts_.find(key);
+    return entry == deferred_starts_.end() ? start_snapshot_id : std::min(entry->second, start_snapshot_id);
   }
 
   [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
@@ -107,19 +129,21 @@ class Evaluation {
 
   // A pending alarm gives up what another area tracks too.
   void add_tracker(const Alarm& alarm) {
-    if (!alarm.has_id() && foreign_.has_feeder(alarm.kind(), alarm.feeder_id(), make_claim(alarm))) {
-      return;
-    }
+    const FeederKey key(alarm.feeder_id(), alarm.kind());
+    const ForeignAlarms::Claim claim = make_claim(alarm, extend_start(key, get_start_snapshot_id(alarm)));
+    const bool is_feeder_foreign = !alarm.has_id() && foreign_.has_feeder(alarm.kind(), alarm.feeder_id(), claim);
     Tracker tracker{alarm};
     for (const Id element_id : alarm.element_ids()) {
-      if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, make_claim(alarm))) {
+      if (is_feeder_foreign || (!alarm.has_id() && foreign_.has_element(alarm.kind(), element_id, claim))) {
+        deferred_starts_[key] = claim.start_snapshot_id;
+      } else {
         tracker.elements[element_id] = get_violation_sigma(alarm, element_id);
       }
     }
     if (tracker.elements.empty()) {
       return;
     }
-    Tracker& stored = trackers_[{alarm.feeder_id(), alarm.kind()}] = std::move(tracker);
+    Tracker& stored = trackers_[key] = std::move(tracker);
     for (const auto& [element_id, sigma] : stored.elements) {
       trackers_by_element_.at(alarm.kind())[element_id] = &stored;
     }
@@ -166,10 +190,16 @@ class Evaluation {
     created.alarm.set_first_snapshot_id(snapshot_id_);
     created.alarm.set_reference_snapshot_id(snapshot_id_);
     created.alarm.set_is_unconfirmed(true);
-    if (const ForeignAlarms::Claim claim = make_claim(is_new ? created.alarm : trackers_.at(key).alarm);
+    if (observations_.has_exchange || observations_.previous_snapshot_id == 0) {
+      created.alarm.set_is_start_unknown(true);
+    }
+    if (const ForeignAlarms::Claim claim = make_claim(is_new ? created.alarm : trackers_.at(key).alarm,
+                                                      extend_start(key, get_start_snapshot_id(created.alarm)));
         foreign_.has_element(observation.kind, observation.element_id, claim) ||
         (is_new && foreign_.has_feeder(observation.kind, observation.feeder_id, claim))) {
       state_.set_foreign_element_count(state_.foreign_element_count() + 1);
+      deferred_starts_[key] = claim.start_snapshot_id;
+      deferred_keys_.insert(key);
       return nullptr;
     }
     if (element_count_ >= kTrackedElementLimit || (is_new && trackers_.size() >= kOpenAlarmLimit)) {
@@ -222,6 +252,10 @@ class Evaluation {
   // By kind and element ID: the alarm that held the element before this estimate.
   std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
   std::size_t element_count_ = 0;
+  // Of the violations that are left to other areas: the starts of those in this or the previous estimate, and the keys
+  // of those in this one.
+  std::map<FeederKey, std::int64_t> deferred_starts_;
+  std::set<FeederKey> deferred_keys_;
 };
 
 }  // namespace

@@ -2,6 +2,9 @@
 
 // The alarms of the other areas. Switching and model activations move feeders and elements between areas, while
 // an alarm stays with the area that raised it. So an area must leave their violations to that alarm.
+//
+// The other area's evaluation may lag. Its open alarm cannot have cleared during a violation that has lasted since that
+// area's next snapshot. It may have cleared before any later one, which therefore begins a delay of its own.
 
 #include <algorithm>
 #include <array>
@@ -28,12 +31,16 @@ class ForeignAlarms {
   struct Claim {
     Rank rank;
     std::int64_t snapshot_id = 0;
+    // Since which the violation has lasted; 0 if that is unknown.
+    std::int64_t start_snapshot_id = 0;
   };
 
   // A cleared alarm has no elements. It counts for its feeder, in the snapshots before it cleared.
-  void add_alarm(const Alarm& alarm, std::int64_t area) {
+  // `next_snapshot_id` is the first that `area` has not evaluated.
+  void add_alarm(const Alarm& alarm, std::int64_t area, std::int64_t next_snapshot_id = INT64_MAX) {
     const Entry entry{{!alarm.has_id(), alarm.first_snapshot_id(), area},
-                      alarm.has_cleared_snapshot_id() ? alarm.cleared_snapshot_id() : INT64_MAX};
+                      alarm.has_cleared_snapshot_id() ? alarm.cleared_snapshot_id() : INT64_MAX,
+                      next_snapshot_id};
     feeders_.at(alarm.kind()).emplace(alarm.feeder_id(), entry);
     for (const Id element_id : alarm.element_ids()) {
       elements_.at(alarm.kind()).emplace(element_id, entry);
@@ -57,6 +64,7 @@ class ForeignAlarms {
   struct Entry {
     Rank rank;
     std::int64_t cleared_snapshot_id = 0;
+    std::int64_t next_snapshot_id = 0;
   };
   using Entries = std::unordered_multimap<Id, Entry>;
 
@@ -64,7 +72,8 @@ class ForeignAlarms {
     const auto [first, last] = entries.equal_range(id);
     return std::any_of(first, last, [&](const auto& match) {
       const Entry& entry = match.second;
-      return own.snapshot_id < entry.cleared_snapshot_id && (!entry.rank.is_pending || entry.rank < own.rank);
+      return own.snapshot_id < entry.cleared_snapshot_id && own.start_snapshot_id <= entry.next_snapshot_id &&
+             (!entry.rank.is_pending || entry.rank < own.rank);
     });
   }
 

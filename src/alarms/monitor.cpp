@@ -91,6 +91,7 @@ AreaStates select_foreign_alarms(const AreaStates& states, protocol::SnapshotId 
   for (const auto& [area, state] : states) {
     AlarmState part;
     part.set_model_version(state.model_version());
+    part.set_evaluated_snapshot_id(state.evaluated_snapshot_id());
     for (const Alarm& alarm : state.open_alarms()) {
       if (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id) {
         *part.add_open_alarms() = alarm;
@@ -108,12 +109,12 @@ AreaStates select_foreign_alarms(const AreaStates& states, protocol::SnapshotId 
   return selected;
 }
 
-std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states) {
+std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, Duration period) {
   const auto foreign = std::make_shared<ForeignAlarms>();
   for (const auto& [area, state] : states) {
     for (const auto* alarms : {&state.open_alarms(), &state.cleared_alarms()}) {
       for (const Alarm& alarm : *alarms) {
-        foreign->add_alarm(alarm, area);
+        foreign->add_alarm(alarm, area, state.evaluated_snapshot_id() + period.count());
       }
     }
   }
@@ -185,7 +186,9 @@ void Monitor::poll_area(Id area) {
   if (std::exchange(progress.is_polling, true)) {
     return;
   }
+  // The host areas leave violations to this area's alarms only as far as its stored evaluation has come.
   const bool is_due =
+      (progress.stored_state && !progress.current_state.host_areas().empty()) ||
       (poll_count_ + area) % ((reader_.plans.get_area_count() + kAreasPerPoll - 1) / kAreasPerPoll) == 0;
   const Future<bool> evaluation = !is_due                 ? evaluate_without_etcd(area)
                                   : progress.stored_state ? synchronize_area(area)
@@ -323,10 +326,10 @@ Future<AlarmState> Monitor::remove_replaced_alarms(Id area, const AlarmState& st
   if (area < area_count || std::ranges::none_of(state.open_alarms(), is_of_earlier_release)) {
     return Future(state);
   }
-  return store_.read_areas(0, Consistency::kLinearizable).then([=](AreaStates states) {
+  return store_.read_areas(0, Consistency::kLinearizable).then([=, this](AreaStates states) {
     states.erase(states.lower_bound(area_count), states.end());
     const std::shared_ptr<const ForeignAlarms> listed =
-        index_foreign_alarms(select_foreign_alarms(states, 0, INT64_MAX));
+        index_foreign_alarms(select_foreign_alarms(states, 0, INT64_MAX), period_);
     AlarmState remaining = state;
     remaining.clear_open_alarms();
     for (const Alarm& alarm : state.open_alarms()) {
@@ -354,7 +357,7 @@ Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState&
   AreaProgress& progress = areas_[area];
   const protocol::SnapshotId stalled_id = decided_id - (kBacklogSnapshotLimit * period_.count());
   const auto claim_and_evaluate = [=, this, &progress](const AlarmState& state) {
-    if (!has_grown(initial, state) && progress.foreign_states.empty()) {
+    if (!has_grown(initial, state) && progress.foreign_states.empty() && initial.deferred_violations().empty()) {
       return Future(state);
     }
     AlarmState claim = select_grown_alarms(initial, state);
@@ -460,8 +463,8 @@ Future<bool> Monitor::update_foreign_index(Id area, protocol::TopologyVersion mo
     return Future(false);
   }
   return translate_states(reader_, model_version, progress.foreign_states)
-      .then([&progress, model_version](const AreaStates& states) {
-        progress.foreign = index_foreign_alarms(states);
+      .then([this, &progress, model_version](const AreaStates& states) {
+        progress.foreign = index_foreign_alarms(states, period_);
         progress.foreign_model_version = model_version;
         return true;
       });

@@ -71,6 +71,31 @@ class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCl
     return settle_alarms().size();
   }
 
+  // An activation moves substation 2, with two overload alarms, from area 0 to area 1. While area 0 stores nothing, the
+  // overloads pause for `pause_count` snapshots, and end after the delay. Returns the number of alarms.
+  std::size_t count_alarms_while_earlier_area_lags(int pause_count) {
+    idle_stream_names = {"0", "3"};
+    start_substations(make_network({2, 3}));
+    set_high_limit(1.5, 20);
+    EXPECT_EQ(settle_alarms().size(), 2);
+    activate_model(make_network({0, 2, 3}));
+    settle_alarms();
+    bool is_area_stalled = true;
+    simulation.get_fault_model().get_transaction_delays = [&](const auto&, const protocol::Transaction& transaction) {
+      const bool is_lost = is_area_stalled && std::ranges::any_of(transaction.on_success, is_write_of_first_area);
+      return protocol::FaultModel::TransactionDelays{is_lost ? std::nullopt : std::optional(Duration(1))};
+    };
+    publish_snapshots(2);
+    idle_stream_names.insert("2");
+    for (int count = 0; count < pause_count; ++count) publish_snapshots(1);
+    idle_stream_names.erase("2");
+    publish_snapshots(2 + GetParam());
+    idle_stream_names.insert("2");
+    publish_snapshots(2);
+    is_area_stalled = false;
+    return settle_alarms().size();
+  }
+
   void expect_recovery() {
     set_high_limit(1.5, 100);
     for (const auto& [id, alarm] : settle_alarms()) {
@@ -203,6 +228,29 @@ TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheirEarlierAreaLagsUntilTheyHaveCleared
   const std::size_t alarm_count = count_alarms_across_renumbering(true);
   ASSERT_GE(alarm_count, 2);
   EXPECT_EQ(alarm_count, 2);
+}
+
+TEST_P(MovingAlarmsTest, AreRaisedAgainIfTheViolationReturnsWhileTheirEarlierAreaLags) {
+  EXPECT_EQ(count_alarms_while_earlier_area_lags(1), 4);
+}
+
+TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheViolationLastsWhileTheirEarlierAreaLags) {
+  EXPECT_EQ(count_alarms_while_earlier_area_lags(0), 2);
+}
+
+TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheyMoveWhileTheirEarlierAreaLags) {
+  start_with_acknowledged_alarms({2, 3});
+  const AlarmStates expected = read_states();
+  bool is_area_stalled = true;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto&, const protocol::Transaction& transaction) {
+    const bool is_lost = is_area_stalled && std::ranges::any_of(transaction.on_success, is_write_of_first_area);
+    return protocol::FaultModel::TransactionDelays{is_lost ? std::nullopt : std::optional(Duration(1))};
+  };
+  publish_snapshots(3);
+  activate_model(make_network({0, 2, 3}));
+  publish_snapshots(4 + GetParam());
+  is_area_stalled = false;
+  EXPECT_EQ(read_states(), expected);
 }
 
 TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) {
