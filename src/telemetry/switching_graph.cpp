@@ -214,7 +214,8 @@ std::vector<std::pair<Id, Id>> SwitchingGraph::find_dependent_nodes(const std::s
   return ranges;
 }
 
-SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const {
+SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_switched, bool is_switched_closed,
+                                                 const std::vector<bool>& is_absent) const {
   struct Visit {
     Index vertex = 0;
     Index parent_edge = kUnreached;
@@ -237,6 +238,7 @@ SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_swi
     const Index edge = vertices_[vertex].edges[edge_count];
     const auto [element, node, is_closed] = edges_[edge];
     if (edge == parent_edge || !(is_switched[element] ? is_switched_closed : is_closed)) continue;
+    if (!is_absent.empty() && is_absent[element]) continue;
     const Index neighbor = element == vertex ? node : element;
     if (tree.parents[neighbor] == kUnreached) {
       tree.parents[neighbor] = vertex;
@@ -250,21 +252,30 @@ SwitchingGraph::Tree SwitchingGraph::search_tree(const std::vector<bool>& is_swi
   return tree;
 }
 
-// A parallel path replaces a switched element only in the phases that it has.
+// A parallel path replaces a switched element only in the phases that it has. A vertex needs only the phases that reach
+// it through the closed switched elements.
 std::vector<bool> SwitchingGraph::find_energized_vertices(const Tree& tree,
                                                           const std::vector<bool>& is_switched) const {
-  std::set<std::vector<bool>> open_sets;  // one, unless a cycle has an element that lacks a phase
+  std::set<std::vector<bool>> absent_sets{std::vector<bool>(vertices_.size())};
   for (std::size_t phase = 0; phase < grid::kPhaseCount; ++phase) {
-    std::vector<bool> is_open = is_switched;
+    std::vector<bool> is_absent(vertices_.size());
     for (const Index vertex : tree.order) {
-      if (!vertices_[vertex].phases.test(phase) && !tree.is_behind_bridge[vertex]) is_open[vertex] = true;
+      is_absent[vertex] = !vertices_[vertex].phases.test(phase) && !tree.is_behind_bridge[vertex];
     }
-    open_sets.insert(std::move(is_open));
+    absent_sets.insert(std::move(is_absent));
   }
-  std::vector<bool> is_energized(vertices_.size(), true);
-  for (const std::vector<bool>& is_open : open_sets) {
-    const std::vector<Index> parents = search_tree(is_open, /*is_switched_closed=*/false).parents;
-    for (Index vertex = 0; vertex < parents.size(); ++vertex) {
+  std::vector<bool> is_energized(vertices_.size());
+  for (const Index vertex : tree.order) is_energized[vertex] = true;
+  for (std::vector<bool> is_absent : absent_sets) {
+    const std::vector<Index> parents = search_tree(is_switched, /*is_switched_closed=*/false, is_absent).parents;
+    // A transformer whose sides share no phase may supply any.
+    for (const Index vertex : tree.order) {
+      if (is_switched[vertex] || vertices_[vertex].phases.none()) is_absent[vertex] = false;
+    }
+    const bool has_absent_element = std::ranges::count(is_absent, true) > 0;
+    const Tree phase_tree =
+        has_absent_element ? search_tree(is_switched, /*is_switched_closed=*/true, is_absent) : Tree();
+    for (const Index vertex : has_absent_element ? phase_tree.order : tree.order) {
       if (parents[vertex] == kUnreached) is_energized[vertex] = false;
     }
   }

@@ -88,7 +88,9 @@ class SwitchingGraph {
   void record_change(protocol::SwitchKey key, std::int64_t time_ms);
   void record_differences(const SwitchingGraph& first, const SwitchingGraph& second, std::int64_t time_ms);
   [[nodiscard]] std::vector<std::pair<Id, bool>> list_terminals(Index element) const;
-  [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed) const;
+  // It omits the elements of `is_absent`, which may be empty.
+  [[nodiscard]] Tree search_tree(const std::vector<bool>& is_switched, bool is_switched_closed,
+                                 const std::vector<bool>& is_absent = {}) const;
   // `tree` takes the switched elements as closed.
   [[nodiscard]] std::vector<bool> find_energized_vertices(const Tree& tree, const std::vector<bool>& is_switched) const;
   [[nodiscard]] Regions find_regions(const Tree& tree, const std::vector<bool>& is_changed) const;

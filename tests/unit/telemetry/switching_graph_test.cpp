@@ -135,5 +135,16 @@ TEST_F(SwitchingGraphTest, OpeningOnePoleOfASwitchAffectsTheLoadsBehindIt) {
   EXPECT_THAT(apply_change({13, grid::Component::kLine, {false}}), testing::Not(testing::Contains(24)));
 }
 
+TEST_F(SwitchingGraphTest, LoadBehindTwoPolesNeedsNoThirdPhase) {
+  network_.lines.push_back({15, 3, 4});
+  const auto make_pole = [](grid::Conductor phase) { return grid::Wiring{{{{phase}}, {{phase}}}}; };
+  network_.wirings = grid::WiringTable({{12, make_pole(1)}, {15, make_pole(3)}});
+  for (const auto& [line_id, count] : {std::pair(13, 0), {11, 1}, {12, 1}, {15, 1}}) {
+    graph_.emplace(IndexedNetwork(network_), map_);
+    EXPECT_THAT(apply_change({line_id, grid::Component::kLine, {false}}), testing::Contains(24).Times(count))
+        << line_id;
+  }
+}
+
 }  // namespace
 }  // namespace gridse::telemetry
