@@ -48,19 +48,44 @@ std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
   return match == kHypotheses.end() ? std::nullopt : std::optional(*match);
 }
 
+// By sensor ID and phase: the rated voltage of a leg in pu, such as 2 across a center-tapped winding.
+using LegVoltages = std::map<std::pair<Id, Index>, double>;
+
+LegVoltages list_leg_voltages(const grid::NetworkPlan& plan) {
+  LegVoltages voltages;
+  for (const grid::PlannedFeeder& feeder : plan.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (std::size_t index = 0; zone.couplings && index < zone.sensors.size(); ++index) {
+        const grid::PlanChannel& channel = zone.couplings->channels[index];
+        if (zone.sensors[index].kind != grid::SensorKind::kVoltage || channel.is_symmetric) continue;
+        voltages[{zone.sensors[index].id, channel.phase}] = 1 / std::abs(channel.scale);
+      }
+    }
+  }
+  return voltages;
+}
+
+bool is_near_rated_voltage(double magnitude_pu) { return std::abs(magnitude_pu - 1) < Hypothesis().misfit_limit; }
+
 // Corrects or removes the voltages that it diagnoses, so that they do not distort the estimate.
-std::map<Id, Diagnosis> diagnose_voltages(const IndexedNetwork& network, std::vector<grid::Reading>& readings) {
+std::map<Id, Diagnosis> diagnose_voltages(const IndexedNetwork& network, const LegVoltages& leg_voltages,
+                                          std::vector<grid::Reading>& readings) {
   const SensorPhases phases(network.network);
   std::map<Id, Diagnosis> diagnoses;
   for (Index index = 0; index < readings.size(); ++index) {
     const grid::Sensor& sensor = network.catalog.get_reading_entry(index).sensor;
     if (grid::get_quantity(sensor.component) != grid::Quantity::kVoltage || !readings[index].is_usable(0)) continue;
-    const double rated = phases.is_between_phases(sensor, index % grid::kPhaseCount) ? sqrt3 : 1;
+    const Index phase = index % grid::kPhaseCount;
+    double rated = phases.is_between_phases(sensor, phase) ? sqrt3 : 1;
+    // A leg's voltage is rounded from that without load, which an off-nominal ratio raises. So the usual one goes
+    // first.
+    if (is_near_rated_voltage(readings[index].value[0] / rated)) continue;
+    if (const auto leg = leg_voltages.find({sensor.id, phase}); leg != leg_voltages.end()) rated = leg->second;
     const double magnitude = readings[index].value[0] / rated;
     if (const std::optional<Hypothesis> hypothesis = find_hypothesis(magnitude, 1)) {
       diagnoses[sensor.id] = {hypothesis->cause, fmt::format("measured {:.4g} pu", magnitude)};
       readings[index].value[0] /= hypothesis->factor.real();
-    } else if (magnitude > kDeenergizedVoltagePu && std::abs(magnitude - 1) >= Hypothesis().misfit_limit) {
+    } else if (magnitude > kDeenergizedVoltagePu && !is_near_rated_voltage(magnitude)) {
       diagnoses[sensor.id] = {kVoltageCause, fmt::format("measured {:.4g} pu", magnitude)};
       readings[index] = {};
     }
@@ -98,8 +123,8 @@ std::map<Id, Diagnosis> diagnose_snapshot(const IndexedNetwork& network, const R
                                           offline::SnapshotEstimator& estimator) {
   std::vector<grid::Reading> readings =
       grid::compute_snapshot_readings(network.catalog, snapshot.updates, grid::UnlistedValues::kDrop);
-  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network, readings);
   estimator.set_topology(snapshot.topology, network.index);
+  std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network, list_leg_voltages(estimator.get_plan()), readings);
   const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(readings);
   for (const offline::ZoneEstimate& zone : estimate.list_zones()) {
     std::map<Index, std::vector<results::RejectedMeasurement>> rejections;  // by the plan's sensor, which is one phase
