@@ -12,6 +12,7 @@ using protocol::HeldPoint;
 using protocol::HeldValuesMessage;
 
 constexpr Milliseconds kResendInterval = 10 * HoldReplicator::kTickInterval;
+constexpr Milliseconds kPredecessorTimeout = 20 * kResendInterval;
 constexpr std::size_t kRowDigestSize = 12;
 
 // A value from a row that has since been corrected must not be copied.
@@ -41,21 +42,29 @@ HoldReplicator::HoldReplicator(const TelemetryModel& model, const std::vector<So
       assembler_(assembler),
       send_message_(std::move(send_message)),
       page_size_(page_size) {
-  std::map<Index, bool> has_holds_by_source;
   for (Index point = 0; point < model.map.points.size(); ++point) {
     const std::optional<Index> source = model.point_sources[point];
     if (!source || !model.map.points[point].is_measurement()) continue;
     const SourceConfig& config = model.config.sources[*source];
     if (config.is_phasor_source()) continue;
     if (config.find_broker_options() != nullptr)
-      has_holds_by_source[*source] |= model.map.points[point].hold.has_value();
+      has_holds_by_source_[*source] |= model.map.points[point].hold.has_value();
     auto& points = points_by_source_[config.name];
     points_by_digest_[points.emplace_back(point, compute_row_digest(model.map.points[point])).second] = point;
   }
-  for (const auto& [source, has_holds] : has_holds_by_source) {
-    for (const std::string& peer : peers) {
-      transfers_.push_back({peer, source, has_holds});
-      transfers_.back().request.set_source(model.config.sources[source].name);
+  add_transfers(peers, /*are_predecessors=*/false);
+}
+
+void HoldReplicator::add_predecessors(const std::vector<std::string>& gateways) {
+  add_transfers(gateways, /*are_predecessors=*/true);
+}
+
+void HoldReplicator::add_transfers(const std::vector<std::string>& gateways, bool are_predecessors) {
+  for (const auto& [source, has_holds] : has_holds_by_source_) {
+    for (const std::string& peer : gateways) {
+      transfers_.push_back(
+          {.peer = peer, .source = source, .has_holds = has_holds, .is_from_predecessor = are_predecessors});
+      transfers_.back().request.set_source(model_.config.sources[source].name);
     }
   }
 }
@@ -71,6 +80,10 @@ std::int64_t HoldReplicator::send_due_requests(std::int64_t time_ms) {
   // The absolute value applies after the clock has been set back.
   if (std::abs(time_ms - tick_time_ms_) < kTickInterval.count()) return tick_time_ms_ + kTickInterval.count();
   tick_time_ms_ = time_ms;
+  std::erase_if(transfers_, [](const Transfer& transfer) {
+    return transfer.is_from_predecessor && transfer.interruption_count &&
+           (!transfer.recovery || transfer.recovery->reply_delay >= kPredecessorTimeout);
+  });
   std::set<Index> incomplete_sources;
   for (Transfer& transfer : transfers_) {
     update_recovery(transfer, time_ms);
@@ -237,6 +250,14 @@ void HoldReplicator::import_points(const protocol::HeldValuesReply& reply) {
     if (!state.records.empty() && model_.map.points[point->second].hold)
       substitutes_.merge_register(point->second, state);
   }
+}
+
+protocol::Envelope make_final_reply(const HeldValuesMessage& message, const protocol::HeldValuesReply& points) {
+  protocol::Envelope envelope;
+  protocol::HeldValuesReply& reply = *(*envelope.mutable_held_values() = message).mutable_reply();
+  if (message.request().since_ms() == 0) reply = points;
+  reply.set_progress_time_ms(std::numeric_limits<std::int64_t>::max());
+  return envelope;
 }
 
 }  // namespace gridse::telemetry

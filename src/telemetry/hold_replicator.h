@@ -27,6 +27,8 @@ class HoldReplicator {
                  FrameAssembler& assembler, const std::vector<std::string>& peers, PeerSender send_message,
                  int page_size);
 
+  // Copies the values of gateways that have given up the sources, until that is complete or they do not answer.
+  void add_predecessors(const std::vector<std::string>& gateways);
   // Returns the time at which to call it again.
   std::int64_t send_due_requests(std::int64_t time_ms);
   void handle_message(const std::string& sender, const protocol::HeldValuesMessage& message);
@@ -54,8 +56,10 @@ class HoldReplicator {
     std::optional<std::uint32_t> interruption_count;  // at the last tick
     std::optional<Recovery> recovery;
     protocol::HeldValuesMessage request;
+    bool is_from_predecessor = false;
   };
 
+  void add_transfers(const std::vector<std::string>& gateways, bool are_predecessors);
   void send_message(const std::string& peer, protocol::HeldValuesMessage message);
   void update_recovery(Transfer& transfer, std::int64_t time_ms);
   void send_request(Transfer& transfer, std::int64_t time_ms);
@@ -72,8 +76,13 @@ class HoldReplicator {
   int page_size_;
   std::map<std::string, std::vector<std::pair<Index, std::string>>> points_by_source_;  // with their rows' digests
   boost::unordered_flat_map<std::string, Index> points_by_digest_;
+  std::map<Index, bool> has_holds_by_source_;  // of the brokers
   std::vector<Transfer> transfers_;
   std::int64_t tick_time_ms_ = 0;
 };
+
+// Answers `message` for a gateway that has given up the sources. `points` is its last export.
+protocol::Envelope make_final_reply(const protocol::HeldValuesMessage& message,
+                                    const protocol::HeldValuesReply& points);
 
 }  // namespace gridse::telemetry

@@ -43,6 +43,9 @@ class TelemetryRole final : public Telemetry {
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     if (!message.has_held_values() && !message.has_source_links() && !message.has_switch_evidence()) return;
+    if (final_points_ && message.held_values().has_request()) {
+      environment_.send_message(sender, make_final_reply(message.held_values(), *final_points_));
+    }
     if (!running_.pipeline || report_resume_time_ == Milliseconds::max()) return;
     running_.pipeline->post_task([sender, message](Collector& collector, std::int64_t time_ms) {
       collector.handle_peer_message(sender, message, time_ms);
@@ -256,6 +259,13 @@ class TelemetryRole final : public Telemetry {
     });
   }
 
+  // Returns the gateways that the running instance has relieved of the sources.
+  [[nodiscard]] std::vector<std::string> list_predecessors() const {
+    std::vector<std::string> names = next_.binding.gateways;
+    std::erase_if(names, [this](const auto& name) { return std::ranges::count(running_.binding.gateways, name) > 0; });
+    return names;
+  }
+
   void connect_instance(const std::shared_ptr<const protocol::HeldValuesReply>& held_points) {
     if (running_.binding.files_version != 0) {
       spdlog::info("telemetry: using the files of topology version {}, and of {} only the credentials",
@@ -264,11 +274,14 @@ class TelemetryRole final : public Telemetry {
     for (const std::string& error : running_.binding.skipped_row_errors) status_.record_error("skipped_rows", error);
     if (running_.pipeline) {
       running_.pipeline->set_time(get_time_ms());
-      running_.pipeline->post_task([held_points](Collector& collector, std::int64_t) {
-        if (held_points) collector.get_replicator().import_points(*held_points);
-      });
+      running_.pipeline->post_task(
+          [held_points, predecessors = list_predecessors()](Collector& collector, std::int64_t) {
+            if (held_points) collector.get_replicator().import_points(*held_points);
+            collector.get_replicator().add_predecessors(predecessors);
+          });
       running_.pipeline->connect_sources();
     }
+    final_points_ = running_.pipeline ? nullptr : held_points;
     // Freeing a large model would delay the main thread's frames.
     reader_.bulk_tasks.run_task(
         [previous = std::exchange(next_, {})]() mutable { return bool{std::exchange(previous, {}).pipeline}; });
@@ -291,6 +304,8 @@ class TelemetryRole final : public Telemetry {
   protocol::TopologyVersion tried_model_version_ = 0;
   std::string load_error_;
   TelemetryInputPointer ignoring_input_;  // the activated files that the gateway's own point map was found to follow
+  // From giving up the sources until the next files: the held values, for a successor that starts late.
+  std::shared_ptr<const protocol::HeldValuesReply> final_points_;
   Instance running_;
   Instance next_;
 };
