@@ -68,6 +68,10 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
   const std::vector<Route>& routes = routes_by_stream_.at(stream);
   std::vector<IndexedReading> readings(routes.size());
   for (auto entry = frame.begin(); const Route& route : routes) {
+    // The next reading is usually the right one, which saves the search.
+    if (entry != frame.end() && entry->sensor < route.sensor) {
+      ++entry;
+    }
     if (entry != frame.end() && entry->sensor < route.sensor) {
       entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
     }
