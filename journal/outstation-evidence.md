@@ -24,6 +24,13 @@ An event is late if its arrival minus its tag exceeds the smallest such lag by 0
 It could apply after the snapshot, with `too_late_for`, or before it, with a flag. Most of such an interval precedes the snapshot, so the second gives the right state more often.
 A tag that the round trip explains needs no flag. Without that exception, over a third of the IEC 104 switchings would be flagged at a round trip of 300 ms, by the probes' schedule.
 
+The first schedule sent one probe a round trip before the snapshot, and the next at its time. With untimed DNP3 events, a round trip of 200 ms and a switching every 14 s, 3 of 105 real estimates were suspect.
+A probe at the tolerance before the snapshot is better: all later events count as after it. Half a round trip is now also taken off the arrival, which assumes a symmetric link. Then 1 of 105 was suspect,
+and none with tagged IEC 104 events.
+
+The tester's fault campaign, for 200 s each at round trips of 20 and 200 ms, found no unreported wrong state and no old or torn value outside a fault. It found 1 and 6 values from 0.27 to 0.51 s after their snapshot (K221).
+The alternative is no value for the island, which would lose the snapshot of a takeover.
+
 `SeededOutstationTest` has 40 seeds in the suite. Of the first 2,000, one found that a clock that is 1.5 s fast makes an event that has waited for 1.5 s look timely. A tag that is ahead now discredits the clock for an hour.
 Seeds 0 to 9,999 then passed. The test checks states, not values, and has no coordinator.
 

@@ -7,7 +7,7 @@ Found by an independent tester (scada-1, 5, 7 and 8).
 - A switching during a takeover was dated at the standby's poll, so no `too_late_for` named the estimate between.
 
 A switching now lies between its point's last confirmation, by any gateway, and its arrival. It applies to the first snapshot that it may precede by more than the tolerance, and that estimate is suspect if it may
-also follow it. Holds end at the arrival. A value counts for a snapshot if most of its interval precedes that. The first probe leads by a round trip, so that few intervals contain a snapshot. See [the design](../outstation-evidence.md).
+also follow it. Holds end at the arrival. A value counts for a snapshot if most of its interval precedes that. An additional probe leads by a round trip, so that few intervals contain a snapshot. See [the design](../outstation-evidence.md).
 
 Tests: `FetchedEventsApplyToTheSnapshotThatTheyPreceded`, `SlowClockDoesNotShortenTheSettlingTime`, `SwitchingDuringATakeoverCountsFromTheLastConfirmation` and `SeededOutstationTest`.
 

@@ -61,12 +61,12 @@ struct Message {
   std::optional<std::chrono::steady_clock::time_point> read_time;  // if another thread read it
   Milliseconds max_delay{};             // how long it may have waited before it was read, beyond the link's latency
   std::optional<Milliseconds> max_age;  // when it was read, including that latency
-  // The age that the latency of an outstation's link explains, unless its clock is known to be fast.
-  std::optional<Milliseconds> expected_tag_age;
-  bool is_unsynchronized = false;  // the device states that its clock may be wrong
-  bool is_audited = false;         // it was not delivered live; see mqtt/retained_audit.h
-  bool repeats_payload = false;    // it is audited, and equals a recent message
-  bool is_withheld = false;        // its samples were sent, but this gateway cannot use them
+  Milliseconds round_trip{};            // of an outstation's link
+  bool has_fast_clock = false;          // that outstation's time tags have been ahead
+  bool is_unsynchronized = false;       // the device states that its clock may be wrong
+  bool is_audited = false;              // it was not delivered live; see mqtt/retained_audit.h
+  bool repeats_payload = false;         // it is audited, and equals a recent message
+  bool is_withheld = false;             // its samples were sent, but this gateway cannot use them
 };
 
 class SourceStatus {

@@ -53,7 +53,8 @@ void Substitutes::record_sample(const PointSample& sample, const Delivery& deliv
 void Substitutes::record_live_sample(const PointSample& sample, const Delivery& delivery, Entry& entry) {
   HoldRegister& state = entry.state;
   const TimeRange time = delivery.get_time_range(sample);
-  HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms, delivery.measured_snapshot_id};
+  HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms, delivery.measured_snapshot_id,
+                    delivery.oldest_snapshot_id};
   if (model_.is_outstation_point(sample.point)) record.earliest_time_ms = time.earliest_ms;
   const bool follows_untimed_value = state.device_time_ms == 0 && !state.records.empty() && state.records.back().value;
   if (record.value && sample.time_ms &&
@@ -228,11 +229,12 @@ const HoldRecord* Substitutes::find_record(Index point, std::int64_t snapshot_id
   const auto later = std::ranges::upper_bound(records, snapshot_id, {}, &HoldRecord::time_ms);
   const HoldRecord* record = later != records.begin() && is_current(*std::prev(later)) ? &*std::prev(later) : nullptr;
   if (later == records.end() || entry.last_switching.earliest_ms > snapshot_id || !is_current(*later)) return record;
-  // An outstation's value that arrived after the snapshot counts for it if it is measured, or if most of its interval
-  // precedes the snapshot. Without another, it suffices that the interval begins before the snapshot, or with the
-  // arrival of a switching that applies to it. None of that holds once a switching has followed the snapshot.
+  // An outstation's value that arrived after the snapshot counts for it if it is measured, or if it arrived soon and
+  // most of its interval precedes the snapshot. Without another, it suffices that the interval begins before the
+  // snapshot, or with the arrival of a switching that applies to it. None of that holds once a switching has followed.
   const bool is_earlier =
-      record != nullptr ? snapshot_id - later->earliest_time_ms > later->time_ms - snapshot_id
+      record != nullptr ? later->oldest_snapshot_id <= snapshot_id &&
+                              snapshot_id - later->earliest_time_ms > later->time_ms - snapshot_id
                         : later->earliest_time_ms <= std::max(snapshot_id, entry.last_switching.latest_ms -
                                                                                settling_ms + source.tolerance.count());
   return is_earlier || later->measured_snapshot_id == snapshot_id ? &*later : record;

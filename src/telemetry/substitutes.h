@@ -31,6 +31,7 @@ struct HoldRecord {
   std::int64_t confirmation_time_ms = 0;  // from which it ages
   // Only an outstation's values have these, and no other gateway learns them.
   std::int64_t measured_snapshot_id = 0;   // as in Delivery
+  std::int64_t oldest_snapshot_id = 0;     // likewise
   std::int64_t earliest_time_ms = kNever;  // from which it may have applied
 };
 

@@ -1,4 +1,4 @@
-"""Runs the disabled tests of tests/unit/roles and simulator seeds, each of which shows an open bug."""
+"""Runs the disabled tests of tests/unit, each of which shows an open bug, and the seeds of former ones."""
 
 import subprocess
 
@@ -10,6 +10,16 @@ REASONS = {
 }
 
 
+def run_disabled_test(executable, name):
+    if not executable.exists():
+        pytest.skip(f"{executable} does not exist")
+    command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
+    process = subprocess.run(command, capture_output=True, text=True)
+    if "1 test from 1 test suite ran" not in process.stdout:
+        raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")
+    assert process.returncode == 0, process.stdout
+
+
 @pytest.mark.parametrize(
     "name",
     [
@@ -18,14 +28,12 @@ REASONS = {
     ],
 )
 def test_known_issue(gridse_binary, name):
-    executable = gridse_binary.with_name("roles_test")
-    if not executable.exists():
-        pytest.skip(f"{executable} does not exist")
-    command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=*.DISABLED_{name}"]
-    process = subprocess.run(command, capture_output=True, text=True)
-    if "1 test from 1 test suite ran" not in process.stdout:
-        raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")
-    assert process.returncode == 0, process.stdout
+    run_disabled_test(gridse_binary.with_name("roles_test"), name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K221: a held value is from after its snapshot")
+def test_held_value_is_not_from_after_its_snapshot(gridse_binary):
+    run_disabled_test(gridse_binary.with_name("telemetry_test"), "ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold")
 
 
 @pytest.mark.parametrize("seed", [78039957, 81006219])

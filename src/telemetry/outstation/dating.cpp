@@ -15,6 +15,8 @@ std::optional<std::int64_t> find_usable_tag_ms(const Message& message, const Sou
 void date_measurement(const Message& message, const SourceConfig& config, const Timing& timing, Delivery& delivery) {
   const std::optional<std::int64_t> tag_ms = find_usable_tag_ms(message, config, delivery.arrival);
   if (tag_ms) delivery.occurrence = {*tag_ms, *tag_ms};
+  delivery.oldest_snapshot_id =
+      timing.get_next_snapshot_id(delivery.arrival.latest_ms - (message.round_trip + config.tolerance).count() - 1);
   const TimeRange time = tag_ms && config.time_source == TimeSource::kDevice ? *delivery.occurrence : delivery.arrival;
   const std::int64_t snapshot_id = timing.get_nearest_snapshot_id(time.latest_ms);
   const auto is_near = [&](std::int64_t time_ms) {
@@ -34,7 +36,8 @@ void date_state(const Message& message, const SourceConfig& config, const Timing
     return;
   }
   // The link's latency explains the age of such a tag, so the clock agrees with the cluster's.
-  if (tag_ms && Milliseconds(arrival_ms - *tag_ms) - config.tolerance <= message.expected_tag_age) {
+  if (tag_ms && !message.has_fast_clock &&
+      Milliseconds(arrival_ms - *tag_ms) <= message.round_trip + config.tolerance) {
     delivery.occurrence = {*tag_ms, arrival_ms};
     return;
   }
@@ -44,7 +47,8 @@ void date_state(const Message& message, const SourceConfig& config, const Timing
   const std::int64_t start_ms = std::max(earliest_ms, snapshot_id - timing.period.count() + 1);
   const std::int64_t time_ms = snapshot_id >= arrival_ms ? arrival_ms : start_ms;
   delivery.occurrence = {tag_ms >= start_ms && tag_ms <= snapshot_id ? *tag_ms : time_ms, arrival_ms};
-  const std::int64_t last_snapshot_id = timing.get_last_snapshot_id(arrival_ms - tolerance_ms - 1);
+  const std::int64_t send_time_ms = arrival_ms - message.round_trip.count() / 2;
+  const std::int64_t last_snapshot_id = timing.get_last_snapshot_id(send_time_ms - tolerance_ms - 1);
   if (snapshot_id <= last_snapshot_id) delivery.uncertain_snapshot_ids = {snapshot_id, last_snapshot_id};
 }
 

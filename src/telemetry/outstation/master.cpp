@@ -99,21 +99,25 @@ std::int64_t Master::get_next_lead_time_ms(std::int64_t time_ms, Milliseconds in
   return round_down(time_ms + lead.count(), interval) + (interval - lead).count();
 }
 
-// The events that the probes before a snapshot fetch or cover certainly precede it, so their answers must do so too.
+// The probe at the lead separates the events that count as before the snapshot from the later ones. If its answer
+// misses the snapshot, an earlier probe takes the events of the rest of the period.
 std::int64_t Master::get_next_probe_time_ms() const {
   if (state_ == State::kStarting || probe_) return kNever;
   const std::int64_t earliest_time_ms = last_answer_time_ms_ + kMinProbePause.count();
   if (state_ == State::kDraining || (state_ == State::kFollowing && !status_.is_delivering())) return earliest_time_ms;
   const Milliseconds cycle = queue_->get_round_trip() + kMinProbePause;
-  const Milliseconds lead = std::clamp(cycle + kMinProbePause, lead_, timing_.period / 2);
+  const Milliseconds lead = cycle <= lead_ ? lead_ : std::min(lead_ + cycle + kMinProbePause, timing_.period / 2);
   const std::int64_t snapshot_id = round_down(last_probe_time_ms_ + lead.count(), timing_.period);
   if (progress_time_ms_ >= std::max(snapshot_id, required_progress_ms_)) {
     return std::max(earliest_time_ms, get_next_lead_time_ms(last_probe_time_ms_, timing_.period, lead));
   }
   const std::int64_t time_ms = std::max(earliest_time_ms, last_probe_time_ms_ + kProbeInterval.count());
-  // One probe has the snapshot's time.
-  const bool is_snapshot_next = last_probe_time_ms_ < snapshot_id && time_ms + cycle.count() > snapshot_id;
-  return is_snapshot_next ? std::max(earliest_time_ms, snapshot_id) : time_ms;
+  for (const std::int64_t fixed_time_ms : {snapshot_id - lead_.count(), snapshot_id}) {
+    if (last_probe_time_ms_ < fixed_time_ms && time_ms + cycle.count() > fixed_time_ms) {
+      return std::max(earliest_time_ms, fixed_time_ms);
+    }
+  }
+  return time_ms;
 }
 
 std::int64_t Master::get_next_poll_time_ms() const {
@@ -180,7 +184,8 @@ void Master::add_message(std::string address, SampleKind kind, std::optional<dou
   if (number && !std::isfinite(*number)) number.reset();
   message.samples.push_back({.value = number, .kind = kind});
   message.max_delay = Milliseconds(std::max<std::int64_t>(time_ms_ - earliest_time_ms, 0));
-  if (!queue_->has_fast_clock(time_ms_)) message.expected_tag_age = queue_->get_round_trip();
+  message.round_trip = queue_->get_round_trip();
+  message.has_fast_clock = queue_->has_fast_clock(time_ms_);
 }
 
 void Master::withdraw_omitted_points() {

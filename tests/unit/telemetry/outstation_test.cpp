@@ -463,7 +463,7 @@ TEST_F(OutstationTest, SwitchingDuringATakeoverCountsFromTheLastConfirmation) {
 
 TEST_F(OutstationTest, SnapshotIsSuspectOnlyIfTheSwitchingMayBeOnEitherSideOfIt) {
   outstation_.is_dnp3 = true;
-  round_trip_ms_ = 400;
+  round_trip_ms_ = 600;
   start_gateways();
   advance_time(3000);
   suspect_snapshots_.clear();
@@ -471,6 +471,26 @@ TEST_F(OutstationTest, SnapshotIsSuspectOnlyIfTheSwitchingMayBeOnEitherSideOfIt)
   set_value_at(8150, kBreakerAddress, 1);
   advance_time(13'000);
   EXPECT_THAT(suspect_snapshots_, ElementsAre(8000));
+}
+
+TEST_F(OutstationTest, NoUntimedSwitchingIsUncertainWithAModerateRoundTrip) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 300;
+  start_gateways();
+  advance_time(3000);
+  suspect_snapshots_.clear();
+  for (int index = 0; index < 20; ++index) set_value_at(5500 + 4050 * index, kBreakerAddress, index % 2);
+  EXPECT_THAT(suspect_snapshots_, IsEmpty());
+}
+
+// K221. The poll that the switching requests delays the probe that confirms the snapshot.
+TEST_F(OutstationTest, DISABLED_ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 200;
+  start_gateways();
+  set_value_at(5900, kBreakerAddress, 0);
+  set_value_at(6350, kVoltageAddress, 90);
+  EXPECT_NE(read_frame(6000).first, 90);
 }
 
 // Half of the seeds have faults. The logged state of a snapshot is that of its estimate, unless too_late_for names it.
