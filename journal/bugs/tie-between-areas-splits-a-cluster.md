@@ -8,7 +8,7 @@
 **Fix.** A group passes the count of the feeder at a tie's end upward with that tie's current. The level that eliminates the tie adds both sides, and each group then replaces its share with the count of the final verdicts.
 Of eight snapshots of that network, six had such buses before and two after.
 
-**What remains (K270).** On one sparsely metered dense mesh, an open tie that is reported closed leaves up to 102 such buses, 0.009 pu off, where one area has up to 28 and mostly none. The fix changes nothing there.
+**What remains (K270).** On one sparsely metered dense mesh, an open tie that is reported closed leaves up to 102 such buses, 0.009 pu off, where one area has up to 28, and none in half of the snapshots. The fix changes nothing there.
 The untested guess is that only the root rejects those head flows, and it cannot tell their feeders. Before the count by feeder, the error was covered, with about 90 of the network's zones suspect.
 
 **Cost.** One byte per border variable in the nodes' messages.
