@@ -45,7 +45,7 @@ ElementIds find_stored_ids(const ElementIds& ids, const grid::ElementMapping& ma
 std::optional<Id> find_newest_id(const NumberingEpochs& epochs, const Row& row) {
   auto epoch = std::prev(std::ranges::upper_bound(epochs, row.start_time_ms, {}, &NumberingEpoch::start_ms));
   const std::optional<Id> id = epoch->mapping.find_successor_id(row.element_id);
-  while (++epoch != epochs.end() && epoch->start_ms < row.start_time_ms + row.duration_ms) {
+  for (++epoch; epoch != epochs.end() && epoch->start_ms < row.start_time_ms + row.duration_ms; ++epoch) {
     if (epoch->mapping.find_successor_id(row.element_id) != id) return std::nullopt;
   }
   return id;

@@ -93,9 +93,9 @@ Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query, aggregates::Scru
           const auto all_blocks = area_blocks | std::views::join;
           const auto blocks = std::make_shared<Blocks>(all_blocks.begin(), all_blocks.end());
           std::ranges::sort(*blocks, {}, &AggregateBlock::last_start_ms);
-          const Blocks listed_blocks = *blocks;
           return scrubber.check_on_failure(
-              listed_blocks, etcd_page.then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query, losses)));
+              {all_blocks.begin(), all_blocks.end()},
+              etcd_page.then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query, losses)));
         });
   };
   // One transaction sees each alarm exactly once, wherever it is.
