@@ -22,6 +22,7 @@
 #include "estimation/report/row_weights.h"
 #include "estimation/report/unbalance.h"
 #include "estimation/report/zero_sections.h"
+#include "estimation/rows/held_voltages.h"
 #include "estimation/rows/load_prior.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
@@ -258,6 +259,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
   add_border_evidence(*model_, pass->readings, problems);
   set_start_point(*model_, problems);
+  add_held_voltage_drift(*model_, pass->readings, problems);
   if (!trusts_pseudo_values_) add_load_factors(*model_, problems);
   pass->zones.reserve(problems.size());
   for (const Index zone : pass->zone_indices) {

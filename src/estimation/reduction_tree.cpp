@@ -14,8 +14,8 @@
 namespace gridse::estimation {
 namespace {
 
-// A node's cost is cubic in its children's borders, so it defers only its most doubtful flows.
-constexpr std::size_t kTreeNodeFlowLimit = 8;
+// A node's cost is cubic in its children's borders, so a group or a node defers only its most doubtful flows.
+constexpr std::size_t kDeferredFlowLimit = 8;
 
 // `factor_indices` is by area.
 TreeShape build_node(std::span<const std::vector<std::size_t>> factor_indices, AreaRange range) {
@@ -95,8 +95,7 @@ void close_stale_boundaries(Problem& problem, std::span<const Id> stale_bus_ids)
 }
 
 std::shared_ptr<const Level> create_level(Problem problem, PartitionCache& partitions) {
-  const std::size_t flow_limit = problem.is_tree_node ? kTreeNodeFlowLimit : kNoIndex;
-  const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions, flow_limit));
+  const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions, kDeferredFlowLimit));
   level->set_tie_sides(forward_tie_sides(*level));
   return level;
 }

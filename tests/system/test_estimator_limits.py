@@ -31,10 +31,7 @@ def mark_known_failure(reason):
             marks=mark_known_failure("one pass misses the optimum of a sparsely metered feeder"),
         ),
         "calibration.py --scale=0.1 --first-seed=3203 --tests=findings",
-        pytest.param(
-            "calibration.py --scale=0.1 --first-seed=3203 --tests=harsh",
-            marks=mark_known_failure("K113: calibrated values are over 6 sigma off"),
-        ),
+        "calibration.py --scale=0.1 --first-seed=3203 --tests=harsh",
         pytest.param(
             "random_networks.py --first-seed=1317",
             marks=mark_known_failure("--keep-bad-data misses the optimum where a flow is barely determined"),

@@ -166,8 +166,8 @@ def test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance(case):
 
     tolerances = [estimate.report["tolerances"]["common_load"] for estimate in case.estimate_files()]
 
-    assert tolerances[19] < 0.02
-    assert tolerances[-1] > 0.1
+    assert tolerances[19] == 0.1  # the lowest learned value
+    assert tolerances[-1] > 0.2
 
 
 @pytest.mark.parametrize(("load_level", "factor"), [(1.2, 1.5), (2.5, 10)])

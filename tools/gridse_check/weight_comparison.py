@@ -4,6 +4,7 @@ A mean and the smallest variance are functions of the reading and of the listed 
 each row. A zone chooses that probability and a branch's current by its own readings, so those are checked in aggregate.
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterator, Set
@@ -303,12 +304,54 @@ class WeightComparison:
             and variance <= PRIOR_TOLERANCE_FACTOR * math.sqrt(squared_errors[bus]) * error_sums[feeder_ids[bus]]
         }
 
+    def _find_changed_buses(self, residuals: list[float]) -> set[int]:
+        """Returns the child bus of each measured branch whose flow differs from the injections beyond it."""
+        bus_errors, flow_errors = np.zeros((self._network.bus_count, 2)), defaultdict[int, float](float)
+        branch_ids = {item["id"]: item["measured_object"] for item in iterate_elements(self._dataset, *POWER_SENSORS)}
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.origin == Origin.BUS:
+                bus_errors[row.bus, int(row.is_imaginary)] += residual
+            elif row.sensor_id in branch_ids:
+                flow_errors[branch_ids[row.sensor_id]] += abs(residual)
+        drift = self._builder.injection_drift
+        sums = drift.sum_subtrees(bus_errors)
+        return {
+            child
+            for branch_id, child, variance in drift.iterate_measured_subtrees()
+            if (flow_errors[branch_id] + math.hypot(*sums[child])) ** 2 >= SUPPORTING_CHI_SQUARE * variance
+        }
+
+    def _find_drifted_voltages(self) -> set[int]:
+        """Returns the held voltages whose variance is within that of the changes that the solution shows."""
+        if not (steady_variances := self._builder.compute_held_voltage_variances()):
+            return set()
+        residuals = self._documented.compute_residuals(self._state).tolist()
+        rows = zip(self._documented.rows, residuals, strict=True)
+        errors = {row.sensor_id: (error, row.variance) for row, error in rows if row.quantity == Quantity.MAGNITUDE}
+        changed_buses = self._find_changed_buses(residuals)
+        limits = {
+            key: errors[key][1] + variance - steady_variances[key]
+            for key, variance in self._builder.compute_held_voltage_variances(changed_buses).items()
+            if key in errors
+        }
+        for drift in self._builder.supply_drifts:
+            sections = drift.sensor_ids_by_section.values()
+            difference = max((abs(np.median([errors[key][0] for key in ids])) for ids in sections), default=0)
+            if drift.root in changed_buses or difference**2 >= SUPPORTING_CHI_SQUARE * drift.difference_variance:
+                for key in itertools.chain.from_iterable(sections):
+                    limits[key] += drift.contradicted_variance
+        return {
+            key
+            for key, limit in limits.items()
+            if self._weights.get((key, 0), NO_WEIGHT).reading.real.variance <= (1 + VARIANCE_TOLERANCE) * limit
+        }
+
     def _check_doubted_readings(self) -> Deviation:
         """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
         supported_ids = self._faulty_ids | self._model.calibration.cause_ids
-        supported_ids |= self._find_contradicted_priors(feeder_ids)
+        supported_ids |= self._find_contradicted_priors(feeder_ids) | self._find_drifted_voltages()
         for key, bus, row, undoubted, chi_square, _ in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1

@@ -1,7 +1,8 @@
 #pragma once
 
 // Learns the tolerances from the published snapshots, and requests a topology version when they should change. The
-// learner's state is not stored: a restarted coordinator continues from the tolerances of the newest version.
+// learner's state is not stored: a restarted coordinator continues from the tolerances of the newest version, and
+// needs pooled evidence for a step that is not significant.
 
 #include "coordinator/topology/topology_writer.h"
 #include "estimation/error_model/learning.h"

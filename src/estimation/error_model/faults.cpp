@@ -87,6 +87,11 @@ bool test_tap(const Problem& problem, Row& row, const Prediction& prediction, st
   const Prediction ratio = condition_on_angle(prediction, good_covariance);
   TestOutcome<double> outcome = create_test(row, ratio, good_covariance)
                                     .compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
+  // Readings that could not show a step have not refuted one. Only transformers that have proven exact count as such.
+  if (outcome.check_margin <= 0 && problem.settings.tolerances[row.error_classes[1]] > 0) {
+    outcome.total_variance.first =
+        std::max(outcome.total_variance.first, row.variance[0] + (outcome.fault_probability * row.fault_variance[0]));
+  }
   allow_large_tap_error(ratio.error[0], ratio.covariance(0, 0) + good_covariance(0, 0),
                         row.tap_range * compute_squared_magnitude(problem.values[problem.get_terms(row)[0].variable]),
                         row, outcome);

@@ -40,6 +40,12 @@ constexpr std::array kEquipmentTolerances{grid::Tolerance::kImpedance, grid::Tol
                                           grid::Tolerance::kInstrument};
 // These are a part of the noise against which the errors of the branches are judged.
 constexpr std::array kHeldTolerances{grid::Tolerance::kHeldVoltage, grid::Tolerance::kHeldPower};
+// These describe changes that follow the weather and the time of day, which calm snapshots say nothing about. So each
+// has a lowest learned value, whose error bars cover a change of 45% of the loads or all of the generation.
+constexpr auto kDriftMinimums = std::to_array<std::pair<grid::Tolerance, double>>({
+    {grid::Tolerance::kCommonLoad, 0.1},
+    {grid::Tolerance::kCommonGeneration, 0.25},
+});
 // A tolerance that absorbs more may exceed its starting value by itself.
 constexpr double kSufficientDegreesOfFreedom = 16;
 // The log likelihood ratio that decides for an exact model. Biased instruments subtract at most as much.
@@ -120,6 +126,10 @@ double compute_upper_variance(Sums sums, double variance, double sigma_count = 1
   return positive_optimum + (sigma_count * scale * margin / kVisibleSigmaCount);
 }
 
+double compute_trial_value(grid::Tolerance tolerance) {
+  return grid::Tolerances()[tolerance] / std::sqrt(kLargestChange);
+}
+
 struct AbsenceTest {
   bool may_be_exact = false;
   bool may_explore = false;
@@ -132,7 +142,7 @@ std::optional<double> test_absence(const Evidence& mean, const grid::Tolerances&
                                    AbsenceTest test, bool& has_failed) {
   if (used[tolerance] == 0) return test.may_be_exact ? std::optional(0.0) : std::nullopt;
   const double starting_value = grid::kToleranceDefinitions[static_cast<std::size_t>(tolerance)].starting_value;
-  const double trial_value = starting_value / std::sqrt(kLargestChange);
+  const double trial_value = compute_trial_value(tolerance);
   const Sums sums = get_sums(mean, tolerance);
   const auto excludes_start = [&](double observed, double snapshot_count) {
     // Each further snapshot is a further chance of a false result.
@@ -266,6 +276,19 @@ void raise_equipment_tolerances(const Evidence& mean, const grid::Tolerances& us
     proposal.values[index] = std::min(factor * used.values[index], grid::kToleranceDefinitions[index].maximum);
 }
 
+// Raises the values of `proposal` that calm snapshots would lower without proof.
+void limit_narrowing(const Evidence& mean, const grid::Tolerances& used, bool is_exact, grid::Tolerances& proposal) {
+  const auto raise_value = [&](grid::Tolerance tolerance, double minimum) {
+    proposal.values[static_cast<std::size_t>(tolerance)] = std::max(proposal[tolerance], minimum);
+  };
+  for (const auto& [tolerance, minimum] : kDriftMinimums) raise_value(tolerance, minimum);
+  // Held voltages that drift less than they could make the transformers above them seem better than they are.
+  const Sums held_sums = get_sums(mean, grid::Tolerance::kHeldVoltage);
+  if (is_exact || !(2 * held_sums[kObserved] < held_sums[kExpected])) return;
+  for (const grid::Tolerance tolerance : {grid::Tolerance::kRatio, grid::Tolerance::kTapFault})
+    raise_value(tolerance, std::min(used[tolerance], grid::Tolerances()[tolerance]));
+}
+
 void pool_evidence(const Evidence& evidence, double snapshot_count, Evidence& mean) {
   // Tolerances that are far too small make every feeder suspect, and then only suspect feeders can show it.
   const bool uses_suspect_set = evidence.sums.back() >= kSuspectMajority;
@@ -341,15 +364,25 @@ double ToleranceLearner::learn_sigma(grid::Tolerance tolerance, bool is_present,
   return value;
 }
 
-double ToleranceLearner::learn_instrument(bool may_be_exact, bool may_explore) {
+double ToleranceLearner::learn_instrument(bool may_be_exact, bool has_exact_branches, bool may_explore) {
   constexpr grid::Tolerance kTolerance = grid::Tolerance::kInstrument;
   const auto [support, contradiction] = compute_exactness_evidence(mean_evidence_, used_, kTolerance);
+  // Unless the lines or the transformers have proven exact, a few agreeing sensors may be chance.
   const bool is_absent = may_be_exact && may_explore && !is_zero_refuted_[static_cast<std::size_t>(kTolerance)] &&
-                         support > 0 && contradiction < kDoubtfulLogRatio;
+                         support > (has_exact_branches ? 0 : kDoubtfulLogRatio) && contradiction < kDoubtfulLogRatio;
   return is_absent ? 0 : learn_sigma(kTolerance, !may_be_exact, may_explore);
 }
 
+void ToleranceLearner::resume_learning(const grid::Tolerances& used) {
+  round_count_ = kRoundLimit;
+  for (const grid::Tolerance tolerance : kBranchTolerances) {
+    is_zero_refuted_[static_cast<std::size_t>(tolerance)] =
+        used[tolerance] > 0 && used[tolerance] != compute_trial_value(tolerance);
+  }
+}
+
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
+  if (round_count_ == 0 && used != grid::apply_fixed_tolerances(fixed_)) resume_learning(used);
   snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
   pool_evidence(evidence, snapshot_count_, mean_evidence_);
@@ -388,7 +421,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
       value = learn_probability(get_sums(mean_evidence_, tolerance), used[tolerance], definition.starting_value,
                                 is_exact ? 1 : 1 / definition.starting_value);
     } else if (tolerance == grid::Tolerance::kInstrument) {
-      value = learn_instrument(may_be_exact, may_explore);
+      value = learn_instrument(may_be_exact, is_exact || proposal[grid::Tolerance::kRatio] == 0, may_explore);
     } else if (std::ranges::count(kBranchTolerances, tolerance) + std::ranges::count(kHeldTolerances, tolerance) == 0) {
       // In a mesh, a calibration corrects the impedances only for the mean flows.
       value = learn_sigma(tolerance, tolerance == grid::Tolerance::kCalibratedImpedance && !is_exact, may_explore);
@@ -396,6 +429,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     value = std::clamp(value, definition.minimum, definition.maximum);
     ++index;
   }
+  limit_narrowing(mean_evidence_, used, is_exact, proposal);
   if (may_explore) raise_equipment_tolerances(mean_evidence_, used, fixed_, proposal);
   // The biases were fitted to the same sensors, so no residual shows the error that they still share. Without it, the
   // calibrated sensors would confirm the voltage level that they were calibrated to.

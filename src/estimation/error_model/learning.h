@@ -40,11 +40,13 @@ class ToleranceLearner {
   std::optional<grid::Tolerances> add_snapshot(const grid::Tolerances& used, const Evidence& evidence);
 
  private:
+  // An earlier learner has chosen `used`, so its exploration and its trial of an exact model are not repeated.
+  void resume_learning(const grid::Tolerances& used);
   // Judges the tolerances of the branches together.
   bool may_model_be_exact(bool may_explore);
   // With `is_present`, the result is not 0.
   double learn_sigma(grid::Tolerance tolerance, bool is_present, bool may_explore);
-  double learn_instrument(bool may_be_exact, bool may_explore);
+  double learn_instrument(bool may_be_exact, bool has_exact_branches, bool may_explore);
   // A step of less than `smallest_sigma_count` standard deviations is not taken.
   double learn_resistance(bool seems_exact, double smallest_sigma_count);
 

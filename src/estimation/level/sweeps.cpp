@@ -19,6 +19,7 @@ constexpr std::size_t kDeferredTapLimit = 8;
 struct Boundaries {
   int count = 0;
   double smallest_capacity = kInfinity;
+  double largest_capacity = 0;
 };
 
 // By fragment.
@@ -29,7 +30,8 @@ std::vector<Boundaries> count_boundaries(const Problem& problem) {
     if (row.kind != RowKind::kBoundary || problem.variables[problem.get_terms(row).back().variable].conductor > 1)
       continue;
     Boundaries& entry = boundaries[problem.get_fragment(row)];
-    entry = {entry.count + 1, std::min<double>(entry.smallest_capacity, row.capacity)};
+    entry = {entry.count + 1, std::min<double>(entry.smallest_capacity, row.capacity),
+             std::max<double>(entry.largest_capacity, row.capacity)};
   }
   return boundaries;
 }
@@ -132,6 +134,12 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
   // A smaller error disappears in the flows of the next level.
   const double visible_square = square(kVisibleFlow * boundaries.smallest_capacity);
   const double large_square = square(kVisibleSigmaCount) * visible_square;
+  // Other groups show the voltage at a main transformer. A group with a level knows that at a distribution transformer.
+  if (row.kind == RowKind::kDrop && problem.is_above_feeders &&
+      problem.fragments[problem.get_fragment(row)].has_level &&
+      row.fault_probability < kNegligibleFaultOdds &&
+      row.capacity < kVisibleSigmaCount * kVisibleFlow * boundaries.largest_capacity)
+    return false;
   if (row.kind == RowKind::kInjection) {
     const Vector2 squares = (row.value - row.fallback) * (row.value - row.fallback);
     // A meter that reads 0 is this many standard deviations from its prior.

@@ -61,35 +61,6 @@ void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
   if (is_injection && sensor.correction.variance_factor > 1) reading.origin = Origin::kHeld;
 }
 
-// A held voltage is off by what the injections have moved it since.
-struct Drift {
-  // Of the vertex, and then of its subtree.
-  double injection_variance = 0;
-  double held_voltage_count = 0;
-  // The sum of |Z| from the root.
-  double impedance = 0;
-  // The sum of its covariances with the drifts of the feeder's held voltages.
-  double covariance_sum = 0;
-};
-
-void compute_voltage_drifts(const FeederTree& tree, std::span<Drift> drifts) {
-  for (std::size_t index = drifts.size(); index-- > 0;) {
-    const FeederTree::Vertex& vertex = tree.vertices[index];
-    if (vertex.parent == kNoIndex) continue;
-    drifts[vertex.parent].injection_variance += drifts[index].injection_variance;
-    drifts[vertex.parent].held_voltage_count += drifts[index].held_voltage_count;
-  }
-  for (std::size_t index = 0; index < drifts.size(); ++index) {
-    const FeederTree::Vertex& vertex = tree.vertices[index];
-    if (vertex.parent == kNoIndex) continue;
-    const Drift& parent = drifts[vertex.parent];
-    Drift& drift = drifts[index];
-    drift.impedance = parent.impedance + compute_magnitude(vertex.impedance);
-    const double increase = drift.injection_variance * (square(drift.impedance) - square(parent.impedance));
-    drift.covariance_sum = parent.covariance_sum + (drift.held_voltage_count * increase);
-  }
-}
-
 // power-grid-model takes the complex mean of the phasors at a bus, which differs from separate rows in second order.
 void average_phasors(Problem& problem) {
   std::map<Index, std::vector<Row*>> phasors;
@@ -188,8 +159,6 @@ class ProblemBuilder {
         row.total_variance = row.variance = Vector2{} + (2 * square(kSourceUnbalance));
       } else if (row.kind == RowKind::kVoltage && reading.is_usable(0)) {
         fill_voltage(source, reading, problem.fragments[problem.get_fragment(row)], row);
-        if (reading.origin == Origin::kHeld)
-          share_error(row, model_.tree.bus_vertices[zone][source.bus], kHeldVoltages, 1);
       } else if (row.kind != RowKind::kVoltage && is_delivered(reading)) {
         fill_flow(source, reading, row);
       }
@@ -198,16 +167,12 @@ class ProblemBuilder {
 
   // Adds the error that the injections of a section share to their variances (rows/load_prior.h).
   void add_common_errors() const {
-    std::vector<Drift> drifts;
-    for (const auto [problem, row, vertex, group, size, drift_variance] : shared_rows_) {
-      if (group == kHeldVoltages) continue;
+    for (const auto [problem, row, vertex, group, size] : shared_rows_) {
       const double product = size * section_sizes_[get_section_index(vertex, group)];
       const Tolerance common = group % 2 == 0 ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration;
       const double sigma = group < kMissingLoads ? settings_.tolerances[common] : profiles_[group % 2].level_sigma;
       if (group < kMissingLoads) {
         add_tolerance(1, common, product, *row);
-        drifts.resize(model_.tree.vertices.size());
-        drifts[vertex].injection_variance += drift_variance + (square(sigma) * product);
       } else {
         row->fault_variance += square(sigma) * product;
       }
@@ -216,24 +181,11 @@ class ProblemBuilder {
             {static_cast<Index>(row - problem->rows.data()), sigma, square(sigma) * product});
       reset_row(*row);
     }
-    if (drifts.empty() || settings_.is_plain) return;
-    for (const SharedRow& shared : shared_rows_)
-      drifts[shared.vertex].held_voltage_count += shared.group == kHeldVoltages ? 1 : 0;
-    compute_voltage_drifts(model_.tree, drifts);
-    for (const auto [problem, row, vertex, group, size, drift_variance] : shared_rows_) {
-      if (group == kHeldVoltages) row->variance += drifts[vertex].covariance_sum;
-    }
   }
 
  private:
   // The rows of one section that err together. Each group of loads is followed by one of generators.
-  enum Group : std::size_t {
-    kHeldLoads = 0,
-    kPseudoLoads = 2,
-    kMissingLoads = 4,
-    kHeldVoltages = 6,
-    kGroupsPerSection
-  };
+  enum Group : std::size_t { kHeldLoads = 0, kPseudoLoads = 2, kMissingLoads = 4, kGroupsPerSection = 6 };
 
   struct SharedRow {
     Problem* problem;
@@ -241,8 +193,6 @@ class ProblemBuilder {
     Index vertex;
     std::size_t group;
     double size;
-    // Of an injection's own change since the held readings.
-    double drift_variance;
   };
 
   void fit_profiles() {
@@ -296,8 +246,8 @@ class ProblemBuilder {
     return (kGroupsPerSection * model_.tree.vertices[vertex].section) + group;
   }
 
-  void share_error(Row& row, Index vertex, std::size_t group, double size, double drift_variance = 0) {
-    shared_rows_.push_back({problem_, &row, vertex, group, size, drift_variance});
+  void share_error(Row& row, Index vertex, std::size_t group, double size) {
+    shared_rows_.push_back({problem_, &row, vertex, group, size});
     section_sizes_[get_section_index(vertex, group)] += size;
   }
 
@@ -359,8 +309,10 @@ class ProblemBuilder {
     if (row.term_count == 1 && !settings_.is_plain) return;
     if (row.kind != RowKind::kPower && std::isnan(reading.value[1])) row.kind = RowKind::kCurrentMagnitude;
     row.fault_variance += set_power_reading(source, reading, row);
-    if (reading.origin == Origin::kHeld)
+    if (reading.origin == Origin::kHeld) {
       add_tolerance(1, Tolerance::kHeldPower, sum_entries(row.value * row.value), row);
+      row.variance += square(settings_.tolerances[Tolerance::kCommonLoad]) * row.error_sizes[1];
+    }
     reset_row(row);
   }
 
@@ -421,14 +373,11 @@ class ProblemBuilder {
       share_error(row, vertex, kMissingLoads + offset, std::sqrt(squared_size));
     } else if (reading.origin == Origin::kHeld) {
       add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
-      share_error(row, vertex, kHeldLoads + offset, std::sqrt(squared_size),
-                  std::min(row.variance[0], row.variance[1]));
+      share_error(row, vertex, kHeldLoads + offset, std::sqrt(squared_size));
     } else {
       row.has_soft_prior = !settings_.is_plain && !settings_.trusts_pseudo_values;
       row.base_power = std::complex<float>(to_complex(row.get_target()));
-      // The sigma of a pseudo value is the error of a forecast, not a change over time.
-      share_error(row, vertex, kPseudoLoads + offset, compute_magnitude(row.base_power),
-                  square(settings_.tolerances[Tolerance::kHeldPower]) * squared_size);
+      share_error(row, vertex, kPseudoLoads + offset, compute_magnitude(row.base_power));
     }
   }
 

@@ -143,6 +143,28 @@ TEST(ToleranceLearner, KeepsTheStartingValueUnderWeakEvidenceAndAFixedValueUnder
   EXPECT_EQ(learn_ratio(0, 700, fixed), 0.01);
 }
 
+TEST(ToleranceLearner, KeepsLearnedValuesAfterARestart) {
+  grid::Tolerances learned;
+  learned.values[static_cast<std::size_t>(grid::Tolerance::kRatio)] = 0.0014;
+  ToleranceLearner learner({});
+
+  // The residuals of one snapshot are small by chance.
+  EXPECT_EQ(learner.add_snapshot(learned, simulate_evidence(learned, 0, 3)), std::nullopt);
+  for (int snapshot = 0; snapshot < 20; ++snapshot)
+    EXPECT_EQ(learner.add_snapshot(learned, simulate_evidence(learned, 0.0014, 3)), std::nullopt);
+}
+
+TEST(ToleranceLearner, RaisesCommonErrorsThatAnEarlierReleaseLearnedAsZero) {
+  grid::Tolerances learned;
+  for (const grid::Tolerance tolerance : {grid::Tolerance::kCommonLoad, grid::Tolerance::kCommonGeneration})
+    learned.values[static_cast<std::size_t>(tolerance)] = 0;
+
+  const grid::Tolerances proposal = ToleranceLearner({}).add_snapshot(learned, {}).value_or(learned);
+
+  EXPECT_EQ(proposal[grid::Tolerance::kCommonLoad], 0.1);
+  EXPECT_EQ(proposal[grid::Tolerance::kCommonGeneration], 0.25);
+}
+
 TEST(ToleranceLearner, RecognizesALargeExactModelInOneSnapshot) {
   Evidence evidence = simulate_evidence({}, 0, 700);
   const double precision = 1 / (1e-5 + square(grid::Tolerances()[grid::Tolerance::kInstrument]));

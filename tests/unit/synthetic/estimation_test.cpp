@@ -112,7 +112,7 @@ TEST(GroupEstimator, KeepsItsFactorSmallIfHeldVoltagesLeaveTheTapsUnchecked) {
   };
   const std::size_t measured_byte_count = count_factor_bytes();
   options.conditions.effects |= synthetic::make_effect_mask({synthetic::Effect::kHeld});
-  EXPECT_LT(count_factor_bytes(), 10 * measured_byte_count);
+  EXPECT_LT(count_factor_bytes(), 3 * measured_byte_count);
   const Differences largest = compare_with_groups(options);
   EXPECT_LT(largest.magnitude_pu, 5e-5);
   EXPECT_LT(largest.relative_sigma, 0.1);

@@ -2,14 +2,15 @@
 
 import cmath
 import functools
+import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Container, Hashable, Iterator
+from collections.abc import Container, Hashable, Iterator, Set
 from enum import Enum, IntEnum, auto
 from typing import NamedTuple
 
 from gridse_check.reference import readings
-from gridse_check.reference.branches import BranchKind
+from gridse_check.reference.branches import BRANCH_TERMINALS, BranchKind
 from gridse_check.reference.dataset import (
     CURRENT_SENSORS,
     POWER_SENSORS,
@@ -18,7 +19,13 @@ from gridse_check.reference.dataset import (
     Element,
     iterate_elements,
 )
-from gridse_check.reference.drift import InjectionDrift, compute_injection_drifts, compute_voltage_drifts
+from gridse_check.reference.drift import (
+    InjectionDrift,
+    SupplyDrift,
+    VoltageRow,
+    compute_injection_drifts,
+    iterate_supply_drifts,
+)
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.load_factors import FactorTerm, compute_factor_terms, find_listed_term
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms, find_feeder_end
@@ -27,6 +34,7 @@ from gridse_check.reference.readings import ComplexReading, Scalar
 from gridse_check.reference.weights import NO_WEIGHT, TIE_LEG, Weight, Weights
 
 MAX_DIRECT_VOLTAGE = 1e3
+MIN_POSSIBLE_VOLTAGE_PU, MAX_POSSIBLE_VOLTAGE_PU = 0.05, 1.5
 FIXED_VOLTAGE_SIGMA_PU = 1e-10
 # Fractions of the capacity.
 MIN_BUS_SIGMA = 1e-5
@@ -156,36 +164,62 @@ class RowBuilder:
         return readings.sum_readings([(1, reading), (1, error)])
 
     @functools.cached_property
-    def _injection_drifts(self) -> dict[int, InjectionDrift]:
+    def _injection_drifts(self) -> dict[int, float]:
         return compute_injection_drifts(self._network, self._model, self._stated_appliance_readings)
 
-    def _compute_held_voltage_variances(self) -> dict[int, float]:
-        """Returns the further variances by sensor ID."""
-        buses = {
-            sensor["id"]: self._network.bus_by_node[sensor["measured_object"]]
-            for sensor in iterate_elements(self._dataset, *VOLTAGE_SENSORS)
-            if self._model.origins.get(sensor["id"]) == "held" and "u_measured" in sensor
-        }
-        variances = compute_voltage_drifts(self._network, self._model, self._injection_drifts, list(buses.values()))
-        return {sensor_id: variances[bus] for sensor_id, bus in buses.items()}
-
-    def _iterate_voltage_rows(self) -> Iterator[Row]:
-        held_variances = self._compute_held_voltage_variances()
+    def _iterate_voltage_readings(self) -> Iterator[tuple[VoltageRow, readings.VoltageReading]]:
         for sensor in iterate_elements(self._dataset, *VOLTAGE_SENSORS):
             node = sensor["measured_object"]
             bus, rated_voltage = self._network.bus_by_node[node], self._network.rated_voltages[node]
             reading = readings.convert_voltage_sensor(sensor, rated_voltage)
-            if not reading or not self.is_live[bus]:
-                continue
-            variance = (
-                reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._get_instrument_tolerance(sensor) ** 2
-            )
-            variance += held_variances.get(sensor["id"], 0)
+            if reading and self.is_live[bus]:
+                tolerance = (rated_voltage > MAX_DIRECT_VOLTAGE) * self._get_instrument_tolerance(sensor)
+                yield VoltageRow(sensor["id"], bus, reading.variance + tolerance**2), reading
+
+    @functools.cached_property
+    def supply_drifts(self) -> list[SupplyDrift]:
+        faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *VOLTAGE_SENSORS) if item.get("faulty")}
+        rows = [
+            row
+            for row, reading in self._iterate_voltage_readings()
+            if row.sensor_id not in faulty_ids
+            and MIN_POSSIBLE_VOLTAGE_PU <= reading.magnitude <= MAX_POSSIBLE_VOLTAGE_PU
+        ]
+        return list(iterate_supply_drifts(self._network, self._model, rows))
+
+    @functools.cached_property
+    def injection_drift(self) -> InjectionDrift:
+        flow_variances: dict[int, float] = {}
+        for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
+            is_measured = sensor["id"] not in self._model.origins and not sensor.get("faulty")
+            reading = readings.convert_power_sensor(sensor)
+            if reading and is_measured and sensor["measured_terminal_type"] in BRANCH_TERMINALS:
+                variance = sum(part.variance for part in self._add_instrument_error(sensor, reading)) / 2
+                if variance < flow_variances.get(sensor["measured_object"], math.inf):
+                    flow_variances[sensor["measured_object"]] = variance
+        return InjectionDrift(self._network, self._model, self._stated_appliance_readings, flow_variances)
+
+    def compute_held_voltage_variances(self, changed_buses: Set[int] = frozenset()) -> dict[int, float]:
+        """Returns the further variances by sensor ID. The flow above each of `changed_buses` shows a change."""
+        rows = [row for row, _ in self._iterate_voltage_readings() if self._model.origins.get(row.sensor_id) == "held"]
+        if not rows:
+            return {}
+        bus_variances = self.injection_drift.compute_variances([row.bus for row in rows], changed_buses)
+        variances = {row.sensor_id: self._model.tolerances.held_voltage**2 + bus_variances[row.bus] for row in rows}
+        for drift in self.supply_drifts:
+            for sensor_id in itertools.chain.from_iterable(drift.sensor_ids_by_section.values()):
+                variances[sensor_id] += drift.variance
+        return variances
+
+    def _iterate_voltage_rows(self) -> Iterator[Row]:
+        held_variances = self.compute_held_voltage_variances()
+        for (sensor_id, bus, stated_variance), reading in self._iterate_voltage_readings():
+            variance = stated_variance + held_variances.get(sensor_id, 0)
             angle = readings.ABSENT if reading.angle is None else Scalar(reading.angle, variance)
-            parts = self._select_reading(sensor["id"], ComplexReading(Scalar(reading.magnitude, variance), angle))
+            parts = self._select_reading(sensor_id, ComplexReading(Scalar(reading.magnitude, variance), angle))
             for quantity, part in zip((Quantity.MAGNITUDE, Quantity.ANGLE), parts, strict=True):
                 if math.isfinite(part.variance):
-                    yield Row(Origin.SENSOR, quantity, bus, [], *part, sensor_id=sensor["id"])
+                    yield Row(Origin.SENSOR, quantity, bus, [], *part, sensor_id=sensor_id)
 
     def _iterate_fixed_rows(self) -> Iterator[Row]:
         for node_id, voltage in self._model.fixed_voltages.items():
@@ -224,7 +258,7 @@ class RowBuilder:
         for element_id, stated_readings in self._stated_appliance_readings.items():
             for sensor_id, reading in stated_readings.items():
                 if drift := self._injection_drifts.get(sensor_id):
-                    reading = readings.sum_readings([(1, reading), (1, _create_zero(math.sqrt(drift.extra_variance)))])
+                    reading = readings.sum_readings([(1, reading), (1, _create_zero(math.sqrt(drift)))])
                 result[element_id][sensor_id] = reading
         return result
 
