@@ -59,11 +59,43 @@ So did a gateway to which a source failed over.
 | Send the verdicts | Two restarts in turn before the verdict lose it. Not built |
 | **Send the history of each value that has repeated more often than any recent one** | Chosen (`FreezeExchange`). Few values are overdue, and the message repeats in every snapshot, so it needs no acknowledgement |
 
-The notice can overtake the frame that it describes. The receiver then stores one repetition less, and both reach the verdict in the same snapshot.
+The notice can overtake the frame that it describes. The receiver then does not count that frame, and both reach the verdict in the same snapshot.
 A gateway that is not the area's own subscribes to those by sending its notices, empty or not.
+
+## Durable verdicts
+
+The newest estimate was the wrong home: it lacks a slow stream, and its feeders are not those of the gateway's streams (journal/bugs/frozen-verdicts-forgotten.md).
+
+| Option | Outcome |
+|---|---|
+| Read each stream's last estimate | No new format. But one read per distinct snapshot, a frame can omit a sensor, estimates expire, and one unmarked frame erases the verdict. Not built |
+| One etcd key per stream | An activation can move a sensor to another stream, whose gateway must read the old key before its owner rewrites it. A value grows with its stream. Not built |
+| One key per verdict | No compare-and-swap, but a stopped concentrator takes hundreds of transactions. Not built |
+| **One key per model, area and 1,024 readings** | Chosen (`VerdictStore`). A restart reads only the area's keys, and an activation overwrites nothing |
+
+A verdict is a dated fact: this sensor had this frozen value in this snapshot. A detector refuses it if it has seen another value since, and the gateway then deletes it.
+So any gateway may write, and merging is only applying what was read. Nothing is written while no verdict begins or ends.
+
+An area of a new model reads the earlier models' keys when it is loaded, and again 2 s after the last snapshot of the old model. Those two reads grow with the number of frozen values in the network.
+It then saves what it has inherited, and a marker. Keys before the newest model that has all its markers are deleted at the next activation.
+Histories without a verdict are copied in memory, at the new model's first snapshot instead of at its loading.
+
+The newest estimate is still read at a start, for the upgrade from 0.4.0 and for a verdict of the last 100 ms.
+
+## The order of arrival
+
+| Option | Outcome |
+|---|---|
+| Count no repetition after a gap | Slow streams always have one, and the verdict still depends on the order. Not built |
+| Mark at once, and correct when the predecessor arrives | Workers and coordinators identify a slice by a digest that omits the verdicts. Not built |
+| Delay only a frame whose predecessor is missing | Frames that the old model has counted ahead would need an undo at an activation. Not built |
+| **Delay each early frame until the previous snapshot's inputs are closed** | Chosen. The 202 is not delayed, and no estimate is published before its time anyway |
+
+Within a snapshot, the streams' order mattered too: a frame without any change counted if another had moved since its previous frame had *arrived*. It now uses only earlier snapshots.
 
 ## What stays undecidable
 
 - A sensor that freezes, and a constant load behind a noise-free meter, give the same inputs. Leaving the value out is true of both.
 - A coarse or slowly polled sensor is believed until three of its intervals have passed.
-- A sensor that stops before any running gateway has seen three changes, with no verdict in the newest estimate, looks constant.
+- A sensor that stops before any running gateway has seen three changes, with no stored verdict, looks constant.
+- At a period below 238 ms the input cutoff exceeds the period, so a frame that is over a period late can still be overtaken.

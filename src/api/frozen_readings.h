@@ -5,8 +5,8 @@
 
 namespace gridse::api {
 
-// A gateway that has just started cannot tell a frozen value from a constant one. So this gives `ingest`
-// the verdicts of the newest estimate. It retries until it has, or until there is no estimate.
+// Gives `ingest` the verdicts of the newest estimate on frozen values, which etcd may lack: releases up to 0.4.0 stored
+// them nowhere else, and a gateway may stop before it has saved one. Retries until it has, or there is no estimate.
 void restore_frozen_readings(protocol::Reader& reader, protocol::Ingest& ingest);
 
 }  // namespace gridse::api

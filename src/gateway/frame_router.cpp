@@ -62,16 +62,26 @@ FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterVie
           },
           [this] { schedule_routing(); }) {}
 
-std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame> frame) {
+std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<Frame> frame) {
   check_invariant(directory_->stream_areas(static_cast<int>(frame->stream)) == area_,
                   "the router of area {} got a frame of stream {}", area_, frame->stream);
   FrameState& state = frames_[{frame->snapshot_id, frame->stream}];
   if (!state.frame) {
     byte_count_ += count_bytes(*frame);
-    state.frame = std::move(frame);
-    route_frame(state);
+    state.frame = frame;
+    waiting_frames_[{state.frame->snapshot_id, state.frame->stream}] = std::move(frame);
   }
   return state.frame;
+}
+
+void FrameRouter::release_frames(SnapshotId last_snapshot_id, const std::function<void(Frame&)>& prepare_frame) {
+  while (!waiting_frames_.empty() && waiting_frames_.begin()->first.first <= last_snapshot_id) {
+    const auto entry = waiting_frames_.extract(waiting_frames_.begin());
+    prepare_frame(*entry.mapped());
+    if (entry.key().first > view_.get_decided_snapshot_id()) {
+      route_frame(frames_.at(entry.key()));
+    }
+  }
 }
 
 // Workers repeat their requests, which would multiply the load of a gateway whose slices are only late.
@@ -86,6 +96,7 @@ void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std:
 
 void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
   while (!frames_.empty() && frames_.begin()->second.frame->snapshot_id <= expired_snapshot_id) {
+    waiting_frames_.erase(frames_.begin()->first);
     byte_count_ -= count_bytes(*frames_.extract(frames_.begin()).mapped().frame);
   }
   check_invariant(frames_.empty() == (byte_count_ == 0), "{} frames have {} bytes", frames_.size(), byte_count_);
@@ -100,6 +111,7 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
       return false;
     }
     byte_count_ -= count_bytes(*frame);
+    waiting_frames_.erase(entry.first);
     outdated_frames.push_back(frame);
     return true;
   });
@@ -192,6 +204,9 @@ void FrameRouter::route_frames() {
 }
 
 void FrameRouter::route_frame(FrameState& state) {
+  if (waiting_frames_.contains({state.frame->snapshot_id, state.frame->stream})) {
+    return;
+  }
   const Receivers* receivers = find_receivers(state.frame->snapshot_id);
   if (receivers == nullptr) {
     return;

@@ -48,8 +48,11 @@ class FrameRouter {
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
               std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::SensorCatalog> catalog);
 
-  // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream.
-  std::shared_ptr<const Frame> add_frame(std::shared_ptr<const Frame> frame);
+  // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream. A new frame waits for
+  // release_frames.
+  std::shared_ptr<const Frame> add_frame(std::shared_ptr<Frame> frame);
+  // Passes each waiting frame up to `last_snapshot_id` to `prepare_frame`, oldest first, and routes it.
+  void release_frames(SnapshotId last_snapshot_id, const std::function<void(Frame&)>& prepare_frame);
   void resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker);
   void remove_frames_up_to(SnapshotId expired_snapshot_id);
   // Removes and returns the frames whose snapshot now has another model.
@@ -107,6 +110,8 @@ class FrameRouter {
   Batcher<std::shared_ptr<const SlicingJob>> slicing_jobs_{environment_, Duration(0),
                                                            std::bind_front(&FrameRouter::start_slicing_tasks, this)};
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;
+  // Those of `frames_` that are not released yet.
+  std::map<std::pair<SnapshotId, Index>, std::shared_ptr<Frame>> waiting_frames_;
   std::size_t byte_count_ = 0;
   bool is_ready_ = false;
   // The layout and placement revision whose routes were all in the cache at the monotonic `load_time_`.

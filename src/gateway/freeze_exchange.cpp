@@ -2,15 +2,11 @@
 
 namespace gridse::protocol {
 
-FreezeExchange::FreezeExchange(Environment& environment, std::vector<std::string> area_gateways,
-                               TopologyVersion model_version, Index area,
-                               std::shared_ptr<const grid::SensorCatalog> catalog)
+FreezeExchange::FreezeExchange(Environment& environment, std::vector<std::string> area_gateways, AreaCatalog area)
     : environment_(environment),
       area_gateways_(std::move(area_gateways)),
-      model_version_(model_version),
-      area_(area),
-      catalog_(std::move(catalog)),
-      detector_(catalog_->get_reading_count(), catalog_->get_stream_names().size()) {}
+      area_(std::move(area)),
+      detector_(area_.catalog->get_reading_count(), area_.catalog->get_stream_names().size()) {}
 
 void FreezeExchange::mark_frame(Index stream, SnapshotId snapshot_id, std::span<grid::SensorReading> frame) {
   for (const grid::OverdueValue& overdue : detector_.mark_frame(stream, snapshot_id, frame)) {
@@ -23,24 +19,77 @@ void FreezeExchange::mark_frame(Index stream, SnapshotId snapshot_id, std::span<
     entry.set_longest_repeat_count(overdue.longest_repeat_count);
     entry.set_value_count(overdue.value_count);
     entry.set_is_frozen(overdue.is_frozen);
+    if (overdue.is_frozen) {
+      store_.add_verdict(overdue);
+    }
   }
+  store_.schedule_write();
   // One message covers a snapshot's burst of frames.
   trigger_.schedule_run(kResendDelay);
 }
 
 void FreezeExchange::handle_message(const std::string& sender, const Envelope& message) {
   for (const OverdueValues::Entry& entry : message.overdue_values().entries()) {
-    detector_.adopt_value(catalog_->get_reading_entry(entry.sensor()).stream, entry.snapshot_id(),
-                          {.sensor = entry.sensor(),
-                           .value = {entry.first_value(), entry.second_value()},
-                           .repeat_count = entry.repeat_count(),
-                           .longest_repeat_count = entry.longest_repeat_count(),
-                           .value_count = static_cast<std::uint8_t>(entry.value_count()),
-                           .is_frozen = entry.is_frozen()});
+    const grid::OverdueValue overdue{.sensor = entry.sensor(),
+                                     .snapshot_id = entry.snapshot_id(),
+                                     .value = {entry.first_value(), entry.second_value()},
+                                     .repeat_count = entry.repeat_count(),
+                                     .longest_repeat_count = entry.longest_repeat_count(),
+                                     .value_count = static_cast<std::uint8_t>(entry.value_count()),
+                                     .is_frozen = entry.is_frozen()};
+    detector_.adopt_value(area_.catalog->get_reading_entry(entry.sensor()).stream, overdue);
+    // This gateway may be the only one to receive the value that ends the verdict, and then has to delete it.
+    if (overdue.is_frozen) {
+      store_.add_verdict(overdue);
+      store_.schedule_write();
+    }
   }
   if (!is_area_gateway(sender)) {
     subscribers_[sender] = environment_.get_monotonic_time();
     send_to_subscribers(message, sender);
+  }
+}
+
+void FreezeExchange::restore_verdicts(const grid::FrozenReadings& readings) {
+  for (const auto& [key, value] : readings.values) {
+    if (const std::optional<Index> reading = area_.find_reading(readings.model_version, key.first, key.second)) {
+      store_.add_verdict({.sensor = *reading,
+                          .snapshot_id = readings.snapshot_id,
+                          .value = value,
+                          .value_count = 1,
+                          .is_frozen = true});
+    }
+  }
+  store_.apply_verdicts();
+  store_.schedule_write();
+}
+
+void FreezeExchange::continue_histories(const std::vector<const FreezeExchange*>& sources) {
+  has_continued_histories_ = true;
+  for (const FreezeExchange* source : sources) {
+    copy_histories(*source);
+  }
+  store_.apply_verdicts();
+  store_.finish_inheritance();
+}
+
+// After a change between a balanced and a per-phase model the values differ, but the history still shows that the
+// sensor is no constant one.
+void FreezeExchange::copy_histories(const FreezeExchange& source) {
+  const grid::SensorCatalog& source_catalog = *source.area_.catalog;
+  const Index source_stride = source_catalog.get_readings_per_sensor();
+  bool shares_sensor = false;
+  for (Index sensor = 0; sensor < source_catalog.get_entries().size(); ++sensor) {
+    const grid::SensorCatalog::Entry& entry = source_catalog.get_entries()[sensor];
+    const std::optional<Index> first_reading = area_.find_reading(source.area_.model_version, entry.sensor.id, 0);
+    for (Index offset = 0; first_reading && offset < area_.catalog->get_readings_per_sensor(); ++offset) {
+      detector_.copy_history(source.detector_, entry.stream, (source_stride * sensor) + (offset % source_stride),
+                             area_.catalog->get_reading_entry(*first_reading).stream, *first_reading + offset);
+      shares_sensor = true;
+    }
+  }
+  if (shares_sensor) {
+    detector_.copy_movements(source.detector_);
   }
 }
 
@@ -65,8 +114,8 @@ void FreezeExchange::send_values() {
   if (values.entries().empty() && is_area_gateway(own_name)) {
     return;
   }
-  values.set_model_version(model_version_);
-  values.set_area(area_);
+  values.set_model_version(area_.model_version);
+  values.set_area(area_.area);
   for (const std::string& name : area_gateways_) {
     if (name != own_name) {
       environment_.send_message(name, message);

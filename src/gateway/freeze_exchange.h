@@ -7,33 +7,40 @@
 #include "cluster/cluster.h"
 #include "cluster/scheduling.h"
 #include "cluster/schema/messages.pb.h"
-#include "grid/freeze_detector.h"
+#include "gateway/verdict_store.h"
 
 namespace gridse::protocol {
 
 class FreezeExchange {
  public:
-  FreezeExchange(Environment& environment, std::vector<std::string> area_gateways, TopologyVersion model_version,
-                 Index area, std::shared_ptr<const grid::SensorCatalog> catalog);
+  FreezeExchange(Environment& environment, std::vector<std::string> area_gateways, AreaCatalog area);
 
   // `stream` is an index into the catalog's streams.
   void mark_frame(Index stream, SnapshotId snapshot_id, std::span<grid::SensorReading> frame);
   // `message` has overdue_values of this model and area.
   void handle_message(const std::string& sender, const Envelope& message);
 
-  [[nodiscard]] grid::FreezeDetector& get_detector() { return detector_; }
+  // Adopts those of `readings` that belong to this area.
+  void restore_verdicts(const grid::FrozenReadings& readings);
+  // Continues the sensors' histories from `sources`, which are of earlier models and mark no further frame.
+  void continue_histories(const std::vector<const FreezeExchange*>& sources);
+
+  [[nodiscard]] bool has_continued_histories() const { return has_continued_histories_; }
+  // Frames must wait for this.
+  [[nodiscard]] bool is_loaded() const { return store_.is_loaded(); }
 
  private:
   [[nodiscard]] bool is_area_gateway(const std::string& name) const;
+  void copy_histories(const FreezeExchange& source);
   void send_to_subscribers(const Envelope& message, const std::string& excluded_name);
   void send_values();
 
   Environment& environment_;
   std::vector<std::string> area_gateways_;
-  TopologyVersion model_version_;
-  Index area_;
-  std::shared_ptr<const grid::SensorCatalog> catalog_;
+  AreaCatalog area_;
   grid::FreezeDetector detector_;
+  VerdictStore store_{environment_, area_, detector_};
+  bool has_continued_histories_ = false;
   OverdueValues unsent_values_;
   // The other gateways that receive frames of the area, and the monotonic time of their last message.
   std::map<std::string, Duration> subscribers_;

@@ -236,6 +236,7 @@ class GatewayIngest final : public Ingest {
 
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
+    release_frames();
     routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
     accepted_frames_.erase(accepted_frames_.begin(), accepted_frames_.lower_bound({expired_snapshot_id_ + 1, 0, 0}));
     announced_snapshot_ids_.erase(announced_snapshot_ids_.begin(),
@@ -348,7 +349,7 @@ class GatewayIngest final : public Ingest {
     const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
     const std::shared_ptr<const ModelMappings> mappings =
         model != nullptr ? routers_.find_mappings(model->version) : nullptr;
-    if (!mappings || is_awaiting_frozen_readings()) {
+    if (!mappings || is_awaiting_frozen_readings() || !model->freezes->is_loaded()) {
       wait_for_model(submission);
       return;
     }
@@ -423,20 +424,23 @@ class GatewayIngest final : public Ingest {
   }
 
   FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<Frame>& frame) {
-    // A late frame counts too, so that the gateways' verdicts agree. The digest omits them: a difference is no
-    // conflict.
-    model.freezes->mark_frame(frame->catalog_stream, frame->snapshot_id, frame->readings);
     if (frame->snapshot_id <= expired_snapshot_id_) {
+      // A late frame counts too, so that the gateways' verdicts agree. The digest omits them: a difference is no
+      // conflict.
+      routers_.mark_frame(model, *frame);
       return make_late_result(frame->snapshot_id);
     }
     if (frame->body_model_version == 0) {
       frame->body_model_version = model.version;
     }
-    const Index area = model.directory->stream_areas(static_cast<int>(frame->stream));
-    append_frame(frame->stream, frame->digest,
-                 *schedule_notice(frame->snapshot_id, model.version, area).mutable_frames());
-    if (model.router->add_frame(frame)->digest == frame->digest) {
-      accepted_frames_[{frame->snapshot_id, model.version, area}].try_emplace(frame->stream, frame->digest);
+    const std::shared_ptr<const Frame> standing_frame = model.router->add_frame(frame);
+    release_frames();
+    schedule_release(frame->snapshot_id);
+    const bool is_conflict = standing_frame->digest != frame->digest;
+    if (standing_frame != frame && (is_conflict || frame->snapshot_id <= get_releasable_snapshot_id())) {
+      announce_frame(model, *frame);
+    }
+    if (!is_conflict) {
       return {};
     }
     const std::string conflict =
@@ -444,6 +448,46 @@ class GatewayIngest final : public Ingest {
                     model.catalog->get_stream_names()[frame->catalog_stream], frame->snapshot_id);
     spdlog::warn("{}", conflict);
     return {IngestStatus::kConflict, conflict};
+  }
+
+  // The verdicts on a frame's values depend on the earlier snapshots' frames. So an early frame waits until those have
+  // arrived or are late, but never beyond its snapshot's time.
+  [[nodiscard]] Duration get_release_lead() const {
+    return std::max(cluster_.period - cluster_.cutoffs.inputs, Duration(0));
+  }
+
+  [[nodiscard]] SnapshotId get_releasable_snapshot_id() const {
+    return std::max(expired_snapshot_id_ + cluster_.period.count(),
+                    clock_.get_time_ms().value_or(0) + get_release_lead().count());
+  }
+
+  void release_frames() {
+    const SnapshotId last_id = get_releasable_snapshot_id();
+    routers_.release_frames(last_id, [this](const AreaModel& model, const Frame& frame) {
+      if (frame.snapshot_id > expired_snapshot_id_) {
+        accepted_frames_[{frame.snapshot_id, model.version, announce_frame(model, frame)}].try_emplace(frame.stream,
+                                                                                                       frame.digest);
+      }
+    });
+  }
+
+  // Heartbeat replies release frames as well, but at a short period too late.
+  void schedule_release(SnapshotId snapshot_id) {
+    if (snapshot_id > get_releasable_snapshot_id() && release_snapshot_ids_.insert(snapshot_id).second) {
+      environment_.set_timer(std::max(-get_snapshot_age(snapshot_id) - get_release_lead(), kRetryDelay),
+                             [this, snapshot_id] {
+                               release_snapshot_ids_.erase(snapshot_id);
+                               release_frames();
+                               schedule_release(snapshot_id);
+                             });
+    }
+  }
+
+  // Returns the area of the frame's stream.
+  Index announce_frame(const AreaModel& model, const Frame& frame) {
+    const Index area = model.directory->stream_areas(static_cast<int>(frame.stream));
+    append_frame(frame.stream, frame.digest, *schedule_notice(frame.snapshot_id, model.version, area).mutable_frames());
+    return area;
   }
 
   void announce_unrouted_frame(const Submission& submission) {
@@ -512,6 +556,8 @@ class GatewayIngest final : public Ingest {
   // The digests of the undecided snapshots' frames, by stream.
   std::map<NoticeKey, std::map<Index, Digest>> accepted_frames_;
   std::set<SnapshotId> announced_snapshot_ids_;
+  // Those for which schedule_release has set a timer.
+  std::set<SnapshotId> release_snapshot_ids_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.

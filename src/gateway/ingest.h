@@ -87,7 +87,7 @@ class Ingest : public Role {
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;
   // Lets the first frames wait briefly for the next call.
   virtual void await_frozen_readings() = 0;
-  // `readings`, by sensor ID, are frozen in the newest estimate. Each stays so until its sensor delivers another value.
+  // `readings` are frozen in the newest estimate. Each stays so until its sensor delivers another value.
   virtual void restore_frozen_readings(grid::FrozenReadings readings) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;

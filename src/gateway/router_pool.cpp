@@ -93,11 +93,23 @@ void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
     std::erase_if(directories_, is_outdated);
     std::erase_if(indices_, is_outdated);
     std::erase_if(mappings_, is_outdated);
+    for (const auto& [key, model] : models_) {
+      if (model.version == oldest->model_version()) {
+        continue_histories(model);
+      }
+    }
+    const bool are_own_areas_loaded = own_keys_ && std::ranges::all_of(*own_keys_, [&](const auto& key) {
+                                        return key.first == oldest->model_version() && models_.contains(key);
+                                      });
+    if (are_own_areas_loaded) {
+      restored_readings_ = {};
+    }
+    // An outdated model keeps its sensors' histories for the areas of its successor that are still to be loaded.
     const Duration oldest_use_time = environment_.get_monotonic_time() - (2 * cluster_.get_frame_lead_limit());
     std::erase_if(models_, [&](const auto& entry) {
       const AreaModel& model = entry.second;
-      return model.router->get_byte_count() == 0 &&
-             (model.version < oldest->model_version() || model.last_use_time < oldest_use_time);
+      return model.router->get_byte_count() == 0 && model.last_use_time < oldest_use_time &&
+             (model.version >= oldest->model_version() || are_own_areas_loaded);
     });
   }
   catalogs_.evict_idle_entries();
@@ -134,40 +146,49 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
     }
     auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
     router->schedule_routing();
-    models_[{version, area}] = {version,    directory,         catalog,
-                                activation, std::move(router), make_freeze_exchange(version, area, catalog, *mappings)};
+    auto freezes = std::make_unique<FreezeExchange>(
+        environment_, list_area_gateways(area),
+        AreaCatalog{version, area, static_cast<Index>(directory->areas_size()), catalog, mappings});
+    freezes->restore_verdicts(restored_readings_);
+    models_[{version, area}] = {version, directory, catalog, activation, std::move(router), std::move(freezes)};
   }
   AreaModel& model = models_.at({version, area});
   model.last_use_time = environment_.get_monotonic_time();
   return &model;
 }
 
-std::unique_ptr<FreezeExchange> RouterPool::make_freeze_exchange(
-    TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog,
-    const ModelMappings& mappings) const {
+std::vector<std::string> RouterPool::list_area_gateways(Index area) const {
   const std::vector<NodeDescription> gateways = cluster_.get_nodes(NodeRole::kGateway);
   std::vector<std::string> area_gateways;
   for (const std::size_t gateway : select_area_gateways(gateways, area, cluster_.get_quorums().twin_count)) {
     area_gateways.push_back(gateways[gateway].name);
   }
-  auto exchange = std::make_unique<FreezeExchange>(environment_, std::move(area_gateways), version, area, catalog);
-  restore_verdicts(*catalog, exchange->get_detector());
-  for (const auto& [key, model] : std::ranges::subrange(models_.begin(), models_.lower_bound({version, 0}))) {
-    const Index stride = catalog->get_readings_per_sensor();
-    const grid::ElementMapping* const mapping = mappings.find_mapping(model.version);
-    for (Index reading = 0; mapping != nullptr && stride == model.catalog->get_readings_per_sensor() &&
-                            reading < model.catalog->get_reading_count();
-         ++reading) {
-      const grid::SensorCatalog::Entry& entry = model.catalog->get_reading_entry(reading);
-      const std::optional<Id> sensor_id = mapping->find_successor_id(entry.sensor.id);
-      if (const std::optional<Index> sensor = sensor_id ? catalog->find_sensor(*sensor_id) : std::nullopt) {
-        exchange->get_detector().copy_history(model.freezes->get_detector(), entry.stream, reading,
-                                              catalog->get_entries()[*sensor].stream,
-                                              (stride * *sensor) + (reading % stride));
-      }
-    }
+  return area_gateways;
+}
+
+void RouterPool::continue_histories(const AreaModel& model) const {
+  if (model.freezes->has_continued_histories()) {
+    return;
   }
-  return exchange;
+  std::vector<const FreezeExchange*> sources;
+  for (const auto& [key, earlier] : std::ranges::subrange(models_.begin(), models_.lower_bound({model.version, 0}))) {
+    sources.push_back(earlier.freezes.get());
+  }
+  model.freezes->continue_histories(sources);
+}
+
+void RouterPool::mark_frame(const AreaModel& model, Frame& frame) const {
+  continue_histories(model);
+  model.freezes->mark_frame(frame.catalog_stream, frame.snapshot_id, frame.readings);
+}
+
+void RouterPool::release_frames(SnapshotId last_snapshot_id, const ReleaseHandler& on_release) const {
+  for (const AreaModel& model : models_ | std::views::values) {
+    model.router->release_frames(last_snapshot_id, [&](Frame& frame) {
+      mark_frame(model, frame);
+      on_release(model, frame);
+    });
+  }
 }
 
 void RouterPool::handle_overdue_values(const std::string& sender, const Envelope& message) const {
@@ -180,17 +201,7 @@ void RouterPool::handle_overdue_values(const std::string& sender, const Envelope
 void RouterPool::restore_frozen_readings(grid::FrozenReadings readings) {
   restored_readings_ = std::move(readings);
   for (const auto& [key, model] : models_) {
-    restore_verdicts(*model.catalog, model.freezes->get_detector());
-  }
-}
-
-void RouterPool::restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const {
-  for (const auto& [key, reading] : restored_readings_) {
-    const auto [sensor_id, offset] = key;
-    if (const std::optional<Index> sensor = catalog.find_sensor(sensor_id);
-        sensor && offset < catalog.get_readings_per_sensor()) {
-      detector.restore_verdict((catalog.get_readings_per_sensor() * *sensor) + offset, reading);
-    }
+    model.freezes->restore_verdicts(restored_readings_);
   }
 }
 
@@ -209,7 +220,7 @@ void RouterPool::load_own_areas(const TopologyRecord& record) {
 
 bool RouterPool::is_ready() const {
   const auto is_loaded = [this](const auto& key) {
-    return models_.contains(key) && models_.at(key).router->is_ready();
+    return models_.contains(key) && models_.at(key).router->is_ready() && models_.at(key).freezes->is_loaded();
   };
   return was_ready_ || (own_keys_ && std::ranges::all_of(*own_keys_, is_loaded));
 }

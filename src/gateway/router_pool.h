@@ -29,6 +29,7 @@ struct ModelStream {
 class RouterPool {
  public:
   using OutdatedFrameHandler = std::function<void(const std::string& stream, const Frame&)>;
+  using ReleaseHandler = std::function<void(const AreaModel&, const Frame&)>;
 
   RouterPool(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs, ClusterView& view,
              const Callback& on_load);
@@ -45,7 +46,11 @@ class RouterPool {
   // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 
-  // Passes frozen readings, by sensor ID, to the models that are loaded now or later.
+  // Gives the frozen values of `frame`, which was decoded under `model`, their qualifier.
+  void mark_frame(const AreaModel& model, Frame& frame) const;
+  // Marks and routes the waiting frames up to `last_snapshot_id`, in the order of their snapshots.
+  void release_frames(SnapshotId last_snapshot_id, const ReleaseHandler& on_release) const;
+  // Passes `readings` to the models that are loaded now, or until this gateway's areas are.
   void restore_frozen_readings(grid::FrozenReadings readings);
 
   // Ignores the values of an area that is not loaded.
@@ -61,11 +66,9 @@ class RouterPool {
   [[nodiscard]] TopologyVersion find_published_model() const;
   std::shared_ptr<const Directory> find_directory(const TopologyRecord& record);
   const AreaModel* find_or_load_area(const TopologyRecord& record, Index area);
-  // Returns one that continues the sensors' histories of the models before `version`.
-  [[nodiscard]] std::unique_ptr<FreezeExchange> make_freeze_exchange(
-      TopologyVersion version, Index area, const std::shared_ptr<const grid::SensorCatalog>& catalog,
-      const ModelMappings& mappings) const;
-  void restore_verdicts(const grid::SensorCatalog& catalog, grid::FreezeDetector& detector) const;
+  [[nodiscard]] std::vector<std::string> list_area_gateways(Index area) const;
+  // Has an effect only once per model. No earlier model may mark a frame afterwards.
+  void continue_histories(const AreaModel& model) const;
   void load_own_areas(const TopologyRecord& record);
 
   Environment& environment_;

@@ -18,6 +18,8 @@ constexpr double kChanceLimit = 1e-5;
 // Three changes show a sensor's usual interval. One or two are also the steps of a feed without noise.
 constexpr std::uint8_t kRequiredValueCount = 4;
 constexpr double kZeroSigmaCount = 4;
+// A frame needs only the last one before its own snapshot. The others serve late frames.
+constexpr std::size_t kMovingSnapshotLimit = 16;
 
 bool is_near_zero(const Reading& reading) {
   const std::size_t part = reading.is_usable(0) ? 0 : 1;
@@ -66,7 +68,9 @@ double FreezeDetector::History::estimate_repeat_probability() const {
   return probability;
 }
 
-void FreezeDetector::History::add_reading(const Reading& reading, bool have_others_moved) {
+void FreezeDetector::History::add_reading(const Reading& reading, std::int64_t reading_snapshot_id,
+                                          bool have_others_moved) {
+  const std::int64_t previous_snapshot_id = std::exchange(snapshot_id, reading_snapshot_id);
   const bool has_history = value_count == kRequiredValueCount;
   if (!has_value(reading)) {
     // repeat_count stops at the verdict, so a long freeze raises the limit only by kIntervalFactor.
@@ -76,6 +80,7 @@ void FreezeDetector::History::add_reading(const Reading& reading, bool have_othe
     }
     for (std::size_t part = 0; part < 2; ++part) steps[part] = {steps[part][1], reading.value[part] - value[part]};
     value = reading.value;
+    other_value_snapshot_id = previous_snapshot_id;
     repeat_count = 0;
     value_count += has_history ? 0 : 1;
     is_frozen = false;
@@ -89,6 +94,15 @@ void FreezeDetector::History::add_reading(const Reading& reading, bool have_othe
 FreezeDetector::FreezeDetector(std::size_t sensor_count, std::size_t stream_count)
     : histories_(sensor_count), streams_(stream_count) {}
 
+// The other frames of `snapshot_id` itself may or may not have arrived.
+bool FreezeDetector::has_other_stream_moved(const Stream& stream, std::int64_t snapshot_id) const {
+  const auto next = moving_frame_counts_.lower_bound(snapshot_id);
+  if (next == moving_frame_counts_.begin()) return false;
+  const auto [moving_id, frame_count] = *std::prev(next);
+  return moving_id > stream.snapshot_id ||
+         (moving_id == stream.snapshot_id && frame_count > (stream.has_moved ? 1U : 0U));
+}
+
 std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int64_t snapshot_id,
                                                         const auto& visit_readings) {
   const bool is_new = snapshot_id > stream.snapshot_id;
@@ -98,16 +112,19 @@ std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int
     visit_readings([&](Index sensor, const Reading& reading) {
       has_change = has_change || histories_[sensor].is_changed_by(reading);
     });
-    moving_frame_count_ += has_change ? 1 : 0;
-    have_others_moved =
-        std::exchange(stream, {snapshot_id, moving_frame_count_}).moving_frame_count < moving_frame_count_;
+    have_others_moved = has_change || has_other_stream_moved(stream, snapshot_id);
+    stream = {snapshot_id, has_change};
+    if (has_change) ++moving_frame_counts_[snapshot_id];
+    while (moving_frame_counts_.size() > kMovingSnapshotLimit) moving_frame_counts_.erase(moving_frame_counts_.begin());
   }
   std::vector<OverdueValue> overdue_values;
   visit_readings([&](Index sensor, Reading& reading) {
     History& history = histories_[sensor];
-    if (is_new && reading.is_measured()) history.add_reading(reading, have_others_moved);
+    if (is_new && reading.is_measured() && snapshot_id > history.snapshot_id) {
+      history.add_reading(reading, snapshot_id, have_others_moved);
+    }
     if (is_new && history.is_overdue() && history.has_value(reading)) {
-      overdue_values.push_back({sensor, history.value, history.repeat_count, history.longest_repeat_count,
+      overdue_values.push_back({sensor, snapshot_id, history.value, history.repeat_count, history.longest_repeat_count,
                                 history.value_count, history.is_frozen});
     }
     // A held copy of a frozen value is no better.
@@ -131,34 +148,56 @@ void FreezeDetector::mark_snapshot(std::span<Reading> readings) {
   });
 }
 
-void FreezeDetector::restore_verdict(Index sensor, const Reading& reading) {
-  if (History& history = histories_.at(sensor); history.value_count == 0 || history.has_value(reading)) {
-    history = {.value = reading.value, .value_count = 1, .is_frozen = true};
+bool FreezeDetector::restore_verdict(const OverdueValue& verdict) {
+  History& history = histories_.at(verdict.sensor);
+  const bool has_value = history.has_value({.value = verdict.value});
+  if ((has_value ? history.other_value_snapshot_id : history.snapshot_id) >= verdict.snapshot_id) return false;
+  if (!has_value) history = {.value = verdict.value, .other_value_snapshot_id = history.snapshot_id};
+  if (history.value_count < verdict.value_count) {
+    history.repeat_count = verdict.repeat_count;
+    history.longest_repeat_count = verdict.longest_repeat_count;
+    history.value_count = verdict.value_count;
   }
+  history.snapshot_id = std::max(history.snapshot_id, verdict.snapshot_id);
+  history.is_frozen = true;
+  return true;
 }
 
-void FreezeDetector::adopt_value(Index stream, std::int64_t snapshot_id, const OverdueValue& overdue) {
+void FreezeDetector::adopt_value(Index stream, const OverdueValue& overdue) {
+  if (overdue.is_frozen) {
+    restore_verdict(overdue);
+    return;
+  }
   History& history = histories_.at(overdue.sensor);
   const bool has_value = history.has_value({.value = overdue.value});
-  const bool lacks_frame = streams_.at(stream).snapshot_id < snapshot_id;
-  if (has_value && !lacks_frame && history.value_count >= overdue.value_count) {
-    history.is_frozen |= overdue.is_frozen;
-  } else if (has_value || lacks_frame) {
-    // The frame may still arrive, and would then count twice.
+  const bool lacks_frame = std::max(streams_.at(stream).snapshot_id, history.snapshot_id) < overdue.snapshot_id;
+  if (lacks_frame || (has_value && history.value_count < overdue.value_count)) {
+    // If the frame still arrives, snapshot_id keeps it from counting twice.
     history = {.value = overdue.value,
+               .snapshot_id = std::max(overdue.snapshot_id, history.snapshot_id),
+               .other_value_snapshot_id = has_value ? history.other_value_snapshot_id : history.snapshot_id,
                .steps = has_value ? history.steps : History().steps,
-               .repeat_count = overdue.repeat_count - (lacks_frame && !overdue.is_frozen ? 1 : 0),
+               .repeat_count = overdue.repeat_count,
                .longest_repeat_count = overdue.longest_repeat_count,
                .value_count = overdue.value_count,
-               .is_frozen = overdue.is_frozen || (has_value && history.is_frozen)};
+               .is_frozen = has_value && history.is_frozen};
   }
 }
 
 void FreezeDetector::copy_history(const FreezeDetector& source, Index source_stream, Index source_sensor, Index stream,
                                   Index sensor) {
-  histories_.at(sensor) = source.histories_.at(source_sensor);
-  std::int64_t& snapshot_id = streams_.at(stream).snapshot_id;
-  snapshot_id = std::max(snapshot_id, source.streams_.at(source_stream).snapshot_id);
+  const History& history = source.histories_.at(source_sensor);
+  if (history.snapshot_id >= histories_.at(sensor).snapshot_id) histories_[sensor] = history;
+  if (const Stream& counted = source.streams_.at(source_stream);
+      counted.snapshot_id > streams_.at(stream).snapshot_id) {
+    streams_[stream] = counted;
+  }
+}
+
+void FreezeDetector::copy_movements(const FreezeDetector& source) {
+  for (const auto& [snapshot_id, frame_count] : source.moving_frame_counts_) {
+    moving_frame_counts_[snapshot_id] = std::max(moving_frame_counts_[snapshot_id], frame_count);
+  }
 }
 
 }  // namespace gridse::grid

@@ -117,11 +117,48 @@ TEST_F(FreezeDetectorTest, HeldCopyAndRepeatedFrameHaveTheVerdictWithoutChanging
 }
 
 TEST_F(FreezeDetectorTest, RestoredVerdictHoldsOnlyForItsValue) {
-  detector_.restore_verdict(0, make_reading(1));
+  const OverdueValue verdict{.snapshot_id = ++snapshot_id_, .value = make_reading(1).value, .value_count = 1};
+  EXPECT_TRUE(detector_.restore_verdict(verdict));
   EXPECT_THAT(repeat_value(2, 1), ElementsAre(0, 1));
   EXPECT_THAT(repeat_value(1, 2), IsEmpty());
-  detector_.restore_verdict(0, make_reading(1));
+  EXPECT_FALSE(detector_.restore_verdict(verdict));
   EXPECT_THAT(repeat_value(1, 2), IsEmpty());
+  EXPECT_THAT(repeat_value(1, 1), IsEmpty());
+  EXPECT_FALSE(detector_.restore_verdict(verdict));
+  EXPECT_THAT(repeat_value(1, 1), IsEmpty());
+}
+
+TEST_F(FreezeDetectorTest, RestoredVerdictReplacesAnOlderValue) {
+  vary_value(5);
+  snapshot_id_ += 10;
+  EXPECT_TRUE(
+      detector_.restore_verdict({.snapshot_id = snapshot_id_, .value = make_reading(1).value, .value_count = 1}));
+  EXPECT_THAT(repeat_value(1, 1), ElementsAre(0));
+}
+
+TEST_F(FreezeDetectorTest, OrderOfTheStreamsWithinASnapshotHasNoEffect) {
+  FreezeDetector shuffled_detector(2, 2);
+  int frozen_count = 0;
+  std::array<double, 2> values{1, 1};
+  for (std::int64_t snapshot_id = 1; snapshot_id <= 2000; ++snapshot_id) {
+    // Each stream changes in about half of the snapshots, and stream 0 stops at times.
+    for (const Index stream : {0, 1}) {
+      if (random_() % 2 == 0 && (stream == 1 || snapshot_id % 500 < 100)) values.at(stream) = draw_value();
+    }
+    const auto mark_streams = [&](FreezeDetector& detector, Index first_stream) {
+      std::array<bool, 2> verdicts{};
+      for (const Index stream : {first_stream, 1 - first_stream}) {
+        std::array frame{SensorReading{stream, make_reading(values.at(stream))}};
+        detector.mark_frame(stream, snapshot_id, frame);
+        verdicts.at(stream) = frame[0].reading.qualifier == Qualifier::kFrozen;
+      }
+      return verdicts;
+    };
+    const std::array<bool, 2> expected_verdicts = mark_streams(detector_, 0);
+    ASSERT_EQ(mark_streams(shuffled_detector, static_cast<Index>(random_() % 2)), expected_verdicts) << snapshot_id;
+    frozen_count += expected_verdicts[0] ? 1 : 0;
+  }
+  EXPECT_GT(frozen_count, 0);
 }
 
 class FreezeAdoptionTest : public FreezeDetectorTest {
@@ -148,7 +185,7 @@ TEST_F(FreezeAdoptionTest, NewDetectorReachesTheVerdictInTheSameSnapshot) {
     detector_ = FreezeDetector(2, 2);
     snapshot_id_ = overdue_id - 2;
     repeat_value(has_frame ? 2 : 1, 4);
-    detector_.adopt_value(0, overdue_id, overdue);
+    detector_.adopt_value(0, overdue);
     repeat_value(has_frame ? 0 : 1, 4);
     EXPECT_EQ(repeat_value(12, 4), expected_indices);
   }
@@ -156,9 +193,8 @@ TEST_F(FreezeAdoptionTest, NewDetectorReachesTheVerdictInTheSameSnapshot) {
 
 TEST_F(FreezeAdoptionTest, VerdictOnAnEarlierValueIsIgnored) {
   const OverdueValue overdue = stop_slow_sensor(20).at(0);
-  const std::int64_t overdue_id = snapshot_id_;
   repeat_value(1, 5);
-  detector_.adopt_value(0, overdue_id, overdue);
+  detector_.adopt_value(0, overdue);
   EXPECT_THAT(repeat_value(1, 4), IsEmpty());
 }
 
@@ -168,6 +204,7 @@ TEST_F(FreezeDetectorTest, FrameThatTheNextModelReceivesAgainIsNoRepetition) {
   repeat_value(1, last_value);
   FreezeDetector next_detector(2, 2);
   for (const Index index : {0, 1}) next_detector.copy_history(detector_, index, index, index, index);
+  next_detector.copy_movements(detector_);
   detector_ = next_detector;
   --snapshot_id_;
   EXPECT_THAT(repeat_value(1, last_value), IsEmpty());
