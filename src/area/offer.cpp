@@ -14,16 +14,17 @@ void remove_repeated_names(google::protobuf::RepeatedPtrField<std::string>& name
 
 // A stream becomes silent only once it is absent in all of its areas.
 void remove_repeated_absences(Manifest& manifest) {
-  std::map<std::string, std::uint32_t> counts;
+  std::map<std::string, Manifest::AbsentStream> entries;
   for (const Manifest::AbsentStream& absent : manifest.absent_streams()) {
-    std::uint32_t& count = counts.try_emplace(absent.name(), absent.estimate_count()).first->second;
-    count = std::min(count, absent.estimate_count());
+    Manifest::AbsentStream& entry = entries.try_emplace(absent.name(), absent).first->second;
+    entry.set_estimate_count(std::min(entry.estimate_count(), absent.estimate_count()));
+    entry.set_timely_snapshot_id(std::max(entry.timely_snapshot_id(), absent.timely_snapshot_id()));
+    entry.set_previous_timely_snapshot_id(
+        std::max(entry.previous_timely_snapshot_id(), absent.previous_timely_snapshot_id()));
   }
   manifest.clear_absent_streams();
-  for (const auto& [name, count] : counts) {
-    Manifest::AbsentStream& absent = *manifest.add_absent_streams();
-    absent.set_name(name);
-    absent.set_estimate_count(count);
+  for (const auto& [name, entry] : entries) {
+    *manifest.add_absent_streams() = entry;
   }
 }
 

@@ -15,7 +15,14 @@ constexpr int kReportedStreamLimit = 100;
 void StreamMonitor::Arrivals::record_timely_snapshot(SnapshotId id) {
   if (id > timely_snapshot_id) {
     previous_timely_snapshot_id = std::exchange(timely_snapshot_id, id);
+  } else if (id < timely_snapshot_id) {
+    previous_timely_snapshot_id = std::max(previous_timely_snapshot_id, id);
   }
+}
+
+void StreamMonitor::Arrivals::record_timely_snapshots(const Manifest::AbsentStream& stored) {
+  record_timely_snapshot(stored.previous_timely_snapshot_id());
+  record_timely_snapshot(stored.timely_snapshot_id());
 }
 
 void StreamMonitor::Arrivals::merge_arrivals(const Arrivals& other) {
@@ -102,8 +109,9 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Pla
     if (!stream || absent.estimate_count() < kSilentEstimateCount) {
       continue;
     }
-    if (const Arrivals arrivals = get_arrivals(topology, *stream);
-        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.get_due_snapshot_id() != snapshot_id) {
+    Arrivals arrivals = get_arrivals(topology, *stream);
+    arrivals.record_timely_snapshots(absent);
+    if (arrivals.timely_time_ms < previous.snapshot_id() && arrivals.get_due_snapshot_id() != snapshot_id) {
       streams.insert(*stream);
     }
   }
@@ -113,16 +121,33 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Pla
 void StreamMonitor::add_absent_streams(const Manifest& previous, const PlannedTopology& topology,
                                        const StreamSet& frameless_streams, const StreamSet& expected_streams,
                                        Manifest& manifest) const {
-  std::map<std::string_view, std::uint32_t> previous_counts;
-  for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
-    previous_counts[absent.name()] = absent.estimate_count();
-  }
+  std::map<Index, const Manifest::AbsentStream*> previous_entries;
   for (const Index stream : frameless_streams) {
+    previous_entries[stream] = &Manifest::AbsentStream::default_instance();
+  }
+  for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
+    if (const std::optional<Index> stream = find_stream(*topology.directory, absent.name())) {
+      previous_entries[*stream] = &absent;
+    }
+  }
+  for (const auto& [stream, previous_entry] : previous_entries) {
+    Arrivals arrivals = get_arrivals(topology, stream);
+    arrivals.record_timely_snapshots(*previous_entry);
+    const bool is_frameless = frameless_streams.contains(stream);
+    const bool ends_absence =
+        previous_entry->estimate_count() > 0 && arrivals.timely_snapshot_id > previous.snapshot_id();
+    if (!is_frameless && !ends_absence) {
+      continue;
+    }
     Manifest::AbsentStream& absent = *manifest.add_absent_streams();
     absent.set_name(topology.directory->stream_names(static_cast<int>(stream)));
-    const bool has_returned = get_arrivals(topology, stream).timely_time_ms >= previous.snapshot_id();
-    const bool is_counted = expected_streams.contains(stream) || get_arrivals(topology, stream).snapshot_id == 0;
-    absent.set_estimate_count((is_counted ? 1 : 0) + (has_returned ? 0 : previous_counts[absent.name()]));
+    absent.set_timely_snapshot_id(arrivals.timely_snapshot_id);
+    absent.set_previous_timely_snapshot_id(arrivals.previous_timely_snapshot_id);
+    if (is_frameless) {
+      const bool has_returned = arrivals.timely_time_ms >= previous.snapshot_id();
+      const bool is_counted = expected_streams.contains(stream) || arrivals.snapshot_id == 0;
+      absent.set_estimate_count((is_counted ? 1 : 0) + (has_returned ? 0 : previous_entry->estimate_count()));
+    }
   }
 }
 

@@ -4,7 +4,8 @@
 //
 // Only a published manifest makes a stream silent, so a host that is cut off from the gateways cannot mistake
 // its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
-// use. A stream that skips snapshots regularly is awaited in the one for which it is due. A source may also declare a
+// use. A stream that skips snapshots regularly is awaited in the one for which it is due, which
+// the manifests record for hosts that restart. A source may also declare a
 // stream as failed for one snapshot.
 
 #include <set>
@@ -63,6 +64,7 @@ class StreamMonitor {
       return (2 * timely_snapshot_id) - previous_timely_snapshot_id;
     }
     void record_timely_snapshot(SnapshotId id);
+    void record_timely_snapshots(const Manifest::AbsentStream& stored);
     // `other` has other frames of the same stream.
     void merge_arrivals(const Arrivals& other);
   };

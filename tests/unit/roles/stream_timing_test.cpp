@@ -213,6 +213,22 @@ TEST_F(StreamTimingTest, AwaitsAStreamThatSendsEveryFifthSnapshotOnlyWhenItIsDue
   }
 }
 
+TEST_F(StreamTimingTest, RestartedCoordinatorsAwaitAStreamThatSendsEveryFifthSnapshot) {
+  start_cluster();
+  // From the fourth round on, they restart one snapshot later in each.
+  for (int round = 0; round < 7; ++round) {
+    for (int index = 0; index < 4; ++index) {
+      if (index == round - 3) {
+        for (const NodeDescription& node : cluster.get_nodes(NodeRole::kCoordinator)) start_node(node);
+      }
+      run_snapshot(2);
+    }
+    if (const SnapshotOutcome outcome = run_delayed_snapshot({0ms, 0ms, 300ms}); round >= 2) {
+      expect_complete_estimate(outcome, 300ms + kPromptWait);
+    }
+  }
+}
+
 TEST_F(StreamTimingTest, StreamThatAlwaysMissesTheInputCutoffStaysSilent) {
   start_with_silent_stream();
   for (int count = 0; count < 3; ++count) {
