@@ -103,7 +103,11 @@ def test_results_equal_the_json_responses(cluster, client, run_gridse, tmp_path)
 
     update = {"line": [{"id": np.int32(3), "to_status": 0}]}
     change = client.change_topology(update)
-    assert client.change_topology(update, request_id=change.request_id) == change
+    assert client.change_topology(update, request_id=change.request_id, model_version=1) == change
+    with pytest.raises(gridse.RequestError, match="model_version"):
+        client.change_topology(update, model_version=2)
+    with pytest.raises(gridse.RequestError, match="model_version"):
+        client.send_frame(estimate.snapshot_id, make_frame(1.02), model_version=0)
     assert client.get_topology()["topology_version"] >= change.topology_version > estimate.topology_version
     assert cluster.count_requested_changes(client.get_topology()["topology_version"]) == 1
     assert client.get_network(1) != client.get_network()

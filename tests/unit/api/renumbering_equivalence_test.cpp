@@ -29,6 +29,7 @@ class NamedCluster : public SubstationCluster {
   // The frames keep the previous model's IDs until the reply.
   void renumber_elements(std::mt19937& events) {
     std::vector<Id> shuffled;
+    shuffled.reserve(ids_.size());
     for (const auto& [name, id] : ids_) shuffled.push_back(id);
     std::ranges::rotate(shuffled, shuffled.begin() + static_cast<int>(events() % 3));
     for (int count = 0; count < 20; ++count) {

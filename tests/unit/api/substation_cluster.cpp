@@ -109,39 +109,44 @@ double SubstationCluster::get_load_power(const std::string& stream) const {
   return idle_stream_names.contains(stream) ? kLoadPower / 10 : kLoadPower;
 }
 
+std::vector<grid::SensorUpdate> SubstationCluster::make_frame(const std::string& stream,
+                                                              std::normal_distribution<double>& noise) {
+  std::vector<grid::SensorUpdate> frame;
+  for (const Id id : streams_.at(stream)) {
+    if (silent_sensor_ids.contains(id)) {
+      continue;
+    }
+    if (id % 10 == kVoltageSensorOffset) {
+      const double voltage = kRatedVoltage * (faulty_meter_ids.contains(id) ? 1.04 : 1);
+      frame.push_back(
+          {id, grid::Component::kSymVoltageSensor, {{.measured = {voltage + (kVoltageSigma * noise(random))}}}});
+    } else {
+      const double power = get_load_power(stream) + (kPowerSigma * noise(random));
+      frame.push_back({id, grid::Component::kSymPowerSensor, {{.measured = {power, kPowerSigma * noise(random)}}}});
+      if (pseudo_stream_names.contains(stream)) {
+        frame.back().phases[0].measured[0] = power / 10;
+        frame.back().origin = grid::Origin::kPseudo;
+      }
+    }
+  }
+  for (grid::SensorUpdate& update : frame) {
+    update.id = get_sent_id ? get_sent_id(update.id) : update.id;
+  }
+  return frame;
+}
+
 SnapshotId SubstationCluster::publish_snapshots(int count) {
   SnapshotId snapshot_id = 0;
   std::normal_distribution<double> noise;
   for (; count > 0; --count) {
     snapshot_id = begin_snapshot();
     for (const auto& [stream, sensor_ids] : streams_) {
-      std::vector<grid::SensorUpdate> frame;
-      for (const Id id : sensor_ids) {
-        if (silent_sensor_ids.contains(id)) {
-          continue;
-        }
-        if (id % 10 == kVoltageSensorOffset) {
-          const double voltage = kRatedVoltage * (faulty_meter_ids.contains(id) ? 1.04 : 1);
-          frame.push_back(
-              {id, grid::Component::kSymVoltageSensor, {{.measured = {voltage + (kVoltageSigma * noise(random))}}}});
-        } else {
-          const double power = get_load_power(stream) + (kPowerSigma * noise(random));
-          frame.push_back({id, grid::Component::kSymPowerSensor, {{.measured = {power, kPowerSigma * noise(random)}}}});
-          if (pseudo_stream_names.contains(stream)) {
-            frame.back().phases[0].measured[0] = power / 10;
-            frame.back().origin = grid::Origin::kPseudo;
-          }
-        }
-      }
-      for (grid::SensorUpdate& update : frame) {
-        update.id = get_sent_id ? get_sent_id(update.id) : update.id;
-      }
       const std::string query = get_sent_id ? fmt::format("?model_version={}", model_version) : "";
       // The stream of a substation that the model lacks is refused.
       start_request({"POST",
                      fmt::format("/v1/snapshots/{}/streams/{}{}", snapshot_id, stream, query),
                      {},
-                     net::share_bytes(grid::encode_binary_frame(frame))},
+                     net::share_bytes(grid::encode_binary_frame(make_frame(stream, noise)))},
                     0);
     }
     EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}?wait_ms=5000&table=zones", snapshot_id)).at("status"),

@@ -62,6 +62,7 @@ class SubstationCluster : public ServiceCluster {
 
  private:
   Json post_activation(const std::string& path, std::string body);
+  std::vector<grid::SensorUpdate> make_frame(const std::string& stream, std::normal_distribution<double>& noise);
   [[nodiscard]] double get_load_power(const std::string& stream) const;
 
   // Of all models so far.
