@@ -80,7 +80,8 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.outage_odds, record.outage_log_ratio, record.is_dependent, record.has_voltage_reading);
   } else if constexpr (std::is_same_v<Record, BorderEvidence>) {
     visit_all(record.sides, record.has_contradicted_side, record.contradiction_count, record.has_confirmed_voltage,
-              record.rejected_voltage, record.metered_power.sigma, record.metered_power.magnitude);
+              record.rejected_voltage, record.metered_power.sigma, record.metered_power.magnitude,
+              record.current_shift);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level, record.source_count,
               record.is_nonlinear, record.voltage_reading_count);

@@ -5,6 +5,7 @@
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/border_observations.h"
+#include "estimation/hypotheses/flow_faults.h"
 #include "estimation/hypotheses/mixture.h"
 #include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/table_builder.h"
@@ -41,6 +42,7 @@ struct FeederPass {
   std::optional<Level> level;
   double largest_step = 0;
   std::optional<Weighing> weighing;  // unless the way down must observe the borders
+  AlternativeCurrents alternative_currents;
 };
 
 namespace {
@@ -127,6 +129,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     const Selection selection = table->explain_readings();
     describe_supply(model, *table, selection.explanation, problem);
     tie_sides = describe_ties(model, *table, selection.explanation);
+    pass.alternative_currents = describe_flow_faults(model, *table, selection, problem);
     pass.weighing = weigh_without_borders(model, std::move(*table), selection);
   }
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
@@ -315,6 +318,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   for (std::size_t child = 0; ZoneSolution & solution : solutions) {
     const Problem& problem = pass.zones[child].get_problem();
     const bool is_covered = cover_alternatives(model_->tree, alternatives, solution, row_weights);
+    cover_flow_faults(*model_, pass.alternative_currents, solution);
     widen_sigmas(model_->tree, mixture, solution, row_weights);
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
     zone.loading_bound = model_->loading_bounds[solution.zone].compute_bound(

@@ -379,23 +379,26 @@ Vector2 compute_injection_variance(const Row& row, double fault_probability) {
                  FaultTest<double>::compute_injection_variance(get_tested_row(row), fault_probability, 1)};
 }
 
-void cover_voltage_fault(Row& row, bool is_only_reading) {
+double compute_covering_variance(const Row& row, double error, double signed_variance, bool is_only_reading) {
   // Behind priors that are wider than this, a fault can hide a sag. That needs error bars for at most the second shift.
   constexpr double kHiddenSagSigma = 0.03;
   constexpr double kLargestHiddenShift = 0.12;
-  const double predicted_variance = std::abs(row.predicted_variance);
+  const double predicted_variance = std::abs(signed_variance);
   const double variance = predicted_variance + row.total_variance[0];
   const double gain = std::min(row.fault_variance[0] / variance, 1.0);
-  double squared_shift = square(gain * row.prediction_error) + (gain * predicted_variance);
+  double squared_shift = square(gain * error) + (gain * predicted_variance);
   // If nothing else shows the level, that would widen the currents too. cover_hidden_sag widens only the magnitudes.
   if (!is_only_reading && predicted_variance < square(kLargestModelError)) {
     const double excess = (square(kHiddenSagScale) - 1) * gain * (predicted_variance - square(kHiddenSagSigma));
     squared_shift = std::max(squared_shift, std::min(squared_shift + excess, square(kLargestHiddenShift)));
   }
   // Only a declared probability is below kRarestFault.
-  const double covering_variance =
-      squared_shift * std::min(row.prior_odds / kRarestFault, 1.0) / square(kAlternativeSigmaCount);
+  return squared_shift * std::min(row.prior_odds / kRarestFault, 1.0) / square(kAlternativeSigmaCount);
+}
+
+void widen_voltage(Row& row, double covering_variance) {
   if (!(covering_variance > row.total_variance[0])) return;
+  const double variance = std::abs(row.predicted_variance) + row.total_variance[0];
   row.fallback[0] += (covering_variance - row.total_variance[0]) / variance * row.prediction_error;
   row.total_variance[0] = covering_variance;
   row.predicted_variance = row.prediction_error = 0;

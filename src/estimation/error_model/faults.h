@@ -40,10 +40,14 @@ inline double get_sigma_without_sag(const VariableSolution& voltage) {
   return is_scaled ? voltage.magnitude_sigma / kHiddenSagScale : voltage.magnitude_sigma;
 }
 
-// For a voltage reading that is used, before its last elimination. If no other confirms it, it may be faulty, however
-// improbable that is. So it gets the variance with which the error bars cover its error in that case, and the mean
-// with which the estimate stays the same.
-void cover_voltage_fault(Row& row, bool is_only_reading);
+// A voltage reading that is used may be faulty if no other confirms it, however improbable that is. Returns the
+// variance with which the error bars cover its error in that case. It is `error` from a prediction with
+// `signed_variance`, which rounding can make negative.
+double compute_covering_variance(const Row& row, double error, double signed_variance, bool is_only_reading = false);
+
+// Before the row's last elimination: gives it at least `covering_variance`, and the mean with which the estimate stays
+// the same.
+void widen_voltage(Row& row, double covering_variance);
 
 // Gives a row the state that it has before any test. An observation is `start_residual` from the start point.
 void reset_row(Row& row, Vector2 start_residual = Vector2{});

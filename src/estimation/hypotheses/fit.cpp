@@ -307,4 +307,22 @@ std::vector<double> Fit::compute_potentials() const {
   return potentials;
 }
 
+std::vector<Complex> Fit::compute_exports() const {
+  std::vector<Complex> exports(model_->get_node_count());
+  const auto add_exports = [&](double amplitude, const auto& values) {
+    for (Index node = 0; node < exports.size(); ++node)
+      exports[node] += amplitude * Complex(values[get_unknown(node, kExport)], values[get_unknown(node, kExport, 1)]);
+  };
+  add_exports(1, model_->get_means());
+  for (const Pivot* pivot = pivots_.data(); const double amplitude : compute_amplitudes()) {
+    const Equation& equation = *pivot++->equation;
+    if (equation.column && equation.column->extent != Column::kPath) {
+      add_exports(amplitude, equation.column->values);
+    } else {
+      add_exports(amplitude, solve_column(*model_, equation.direction).values);
+    }
+  }
+  return exports;
+}
+
 }  // namespace gridse::estimation

@@ -133,6 +133,8 @@ class Fit {
   [[nodiscard]] PivotColumns list_pivot_columns() const;
   // Returns the first component of the potential of each node.
   [[nodiscard]] std::vector<double> compute_potentials() const;
+  // Returns the power that each node exports into its branch.
+  [[nodiscard]] std::vector<Complex> compute_exports() const;
 
  private:
   // One step of the LDL' factorization of the bordered system.

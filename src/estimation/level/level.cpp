@@ -5,6 +5,7 @@
 #include "estimation/error_model/faults.h"
 #include "estimation/error_model/significance.h"
 #include "estimation/level/frame_alignment.h"
+#include "estimation/level/voltage_channels.h"
 
 namespace gridse::estimation {
 namespace {
@@ -388,22 +389,27 @@ void turn_variables(std::span<const Complex> rotors, std::span<VariableSolution>
 
 // Records the verdicts on the voltage readings that this level eliminates, and covers their faults.
 Problem add_voltage_evidence(Problem problem) {
+  const Row* counted_row = nullptr;
   for (Row& row : problem.rows) {
     if (row.kind != RowKind::kVoltage || row.is_deferred || !row.is_delivered(0)) continue;
     BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
     if (!row.is_rejected()) {
       evidence.has_confirmed_voltage |= can_confirm_voltage(row);
       const bool may_be_faulty = problem.settings.covers_voltage_faults && row.prior_odds >= kRarestFault;
-      if (!row.is_weightless())
+      if (row.is_weightless()) continue;
+      if (counted_row == nullptr || !is_next_channel(problem, *counted_row, row))
         problem.fragments[problem.get_fragment(row)].add_voltage_readings(may_be_faulty ? 1 : 2);
+      counted_row = &row;
     } else if (is_possible_voltage(row.value[0])) {
       evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
     }
   }
   for (Row& row : problem.rows) {
     if (row.kind == RowKind::kVoltage && !row.is_deferred && row.is_delivered(0) && !row.is_rejected() &&
-        problem.settings.covers_voltage_faults)
-      cover_voltage_fault(row, problem.fragments[problem.get_fragment(row)].voltage_reading_count == 1);
+        problem.settings.covers_voltage_faults) {
+      const bool is_only_reading = problem.fragments[problem.get_fragment(row)].voltage_reading_count == 1;
+      widen_voltage(row, compute_covering_variance(row, row.prediction_error, row.predicted_variance, is_only_reading));
+    }
   }
   return problem;
 }

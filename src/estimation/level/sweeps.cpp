@@ -3,6 +3,7 @@
 
 #include "estimation/error_model/faults.h"
 #include "estimation/level/level.h"
+#include "estimation/level/voltage_channels.h"
 
 namespace gridse::estimation {
 namespace {
@@ -136,8 +137,7 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
   const double large_square = square(kVisibleSigmaCount) * visible_square;
   // Other groups show the voltage at a main transformer. A group with a level knows that at a distribution transformer.
   if (row.kind == RowKind::kDrop && problem.is_above_feeders &&
-      problem.fragments[problem.get_fragment(row)].has_level &&
-      row.fault_probability < kNegligibleFaultOdds &&
+      problem.fragments[problem.get_fragment(row)].has_level && row.fault_probability < kNegligibleFaultOdds &&
       row.capacity < kVisibleSigmaCount * kVisibleFlow * boundaries.largest_capacity)
     return false;
   if (row.kind == RowKind::kInjection) {
@@ -362,7 +362,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
       for (Row& row : problem.rows) row.suspected_error_squares = Vector2{};
     }
   }
-  if (problem.is_root || stop.stop_requested()) return;
+  if (stop.stop_requested()) return;
   if (counts_drops) {
     if (!problem.is_above_feeders) exempt_determined_ties(problem);
     system.complete_row_covariances(posterior);
@@ -371,7 +371,8 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
     problem.values.swap(linearization_point);
   }
-  if (problem.settings.is_repetition) problem.values = start_values;
+  cover_common_voltage_faults(problem, partition);
+  if (problem.settings.is_repetition && !problem.is_root) problem.values = start_values;
 }
 
 void select_anchors(Problem& problem, const std::shared_ptr<const Partition>& partition) {

@@ -32,6 +32,8 @@ struct BorderEvidence {
   // These four are for a branch's current. The first is by the end of the branch.
   std::array<SideEvidence, 2> sides{};
   MeteredPower metered_power;
+  // How far a faulty flow sensor of the feeder that it supplies may have moved it (hypotheses/flow_faults.h).
+  float current_shift = 0;
   // On the way down: a feeder or group at one of its ends has a cluster of contradictions at any of its borders.
   bool has_contradicted_side = false;
   // On the way up from a group: the contradictions of the feeders at its ends.
@@ -49,6 +51,7 @@ struct BorderEvidence {
     }
     metered_power = std::min(metered_power, other.metered_power);
     contradiction_count += other.contradiction_count;
+    current_shift = std::max(current_shift, other.current_shift);
     has_confirmed_voltage |= other.has_confirmed_voltage;
     rejected_voltage = std::max(rejected_voltage, other.rejected_voltage);
   }
