@@ -114,3 +114,25 @@ def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
     readings = grid.simulate_readings(grid.source, u_ref=1)
     publish_readings(cluster, readings)
     assert not has_active_alarm(cluster, readings)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K240: the recovery rests on one contradicted sensor")
+def test_head_sensor_that_fails_to_zero_does_not_clear_an_overload(start_alarmed_cluster):
+    grid = Substation()
+    for node in grid.add_feeder(0.1, meter_interval=100)[:8]:
+        grid.add_load(node, 2e5 + 0j, "sym_gen")
+    head = grid.dataset["line"][0]
+    head["i_n"] = 80
+    grid.add_feeder(0.1, meter_interval=100)
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(grid.dataset["line"][35]["id"], 2e4)
+    grid.add_power_sensor(grid.dataset["line"][25]["id"], 2e4)
+    sensor_id = grid.add_power_sensor(head["id"], 2e4)
+    truth = copy.deepcopy(grid.dataset)
+    del truth["sym_gen"]
+    readings = PowerFlow(truth).simulate_readings(np.random.default_rng(1))
+    cluster = start_alarmed_cluster(grid.dataset, readings)
+    reading = next(row for row in readings["sym_power_sensor"] if row["id"] == sensor_id)
+    reading.update(p_measured=0, q_measured=0)
+
+    assert all(has_active_alarm(cluster, readings) for _ in range(6))
