@@ -43,7 +43,8 @@ A group now defers at most eight flows, and no distribution transformer's tap if
 | `field,held` | 1.11, 1.49 | 95.9%, 98.2% | 0, 0 | 3.8, 0.03 |
 | `harsh` | 1.41, 1.97 | 94.9%, 97.5% | 4, 1 | 2.1, 0 |
 
-The preset's weather is calm, so it shows only the cost. A feeder without held readings pays one scan of their labels.
+The preset's weather is calm, so it shows only the cost. A feeder without held readings pays one scan of their labels. Calibrated, `harsh` has 0.52 times the baseline's error instead of 0.41, above the benchmark's limit of 0.5.
+At 4,000 buses a snapshot took 19 to 28 ms instead of 17 to 24 under `field,held`, and 15 to 22 instead of 15 to 19 under `field`. Those are three runs on a saturated machine, and include other fixes of this release.
 
 **Still open.** A feeder with one 400 V grid of held voltmeters cannot tell a supply step from that grid's tap.
 

@@ -98,7 +98,7 @@ struct Row {
   Vector2 variance{kInfinity, kInfinity};
   // The mean and the variance that replace those if the row is faulty, or if it is an injection without a reading.
   // The boundary at a feeder's head has the feeder's losses here (level/frame_alignment.h), and a voltage the
-  // magnitude that the solution should give (cover_voltage_fault).
+  // magnitude that the solution should give (widen_voltage).
   Vector2 fallback{};
   Vector2 fault_variance{};
   double prior_odds = 0;  // of a fault
