@@ -83,8 +83,9 @@ MISSED_IN_AREAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="
     ("options", "tie_id", "status"),
     [
         (["--seed=25"], 379940423, 0),
+        (["--seed=37", "--first-snapshot=1", "--meshing=dense", "--conditions=field"], 178222671, 1),
         pytest.param(
-            ["--seed=37", "--first-snapshot=1", "--meshing=dense", "--conditions=field"],
+            ["--seed=37", "--first-snapshot=2", "--meshing=dense", "--conditions=field"],
             178222671,
             1,
             marks=MISSED_IN_AREAS,

@@ -237,6 +237,21 @@ void apply_tie_contradictions(const Problem& problem, std::span<const Index> bor
     variables[variable].contradiction_count -= factor.variables[position++].evidence.contradiction_count;
 }
 
+// Power that a wrong tie moves reappears at other heads of its feeder's busbar. Returns the contradicted flows among
+// `rows` at that busbar, less the one of that feeder, which its group counts.
+Index count_further_heads(const Problem& problem, const Child& child, std::span<const Index> rows,
+                          const Variable& tie) {
+  const auto& sides = child.factor->tie_sides;
+  const auto side = std::ranges::find(sides, tie.id, &TieSide::branch_id);
+  if (rows.size() < 2 || tie.kind != VariableKind::kBranchCurrent || side == sides.end()) return 0;
+  const Index count = std::ranges::count_if(rows, [&](Index index) {
+    const Row& row = problem.rows[index];
+    const Variable& bus = problem.variables[problem.get_terms(row)[0].variable];
+    return row.is_flow() && !row.is_deferred && bus.id == side->head_id && bus.phase == tie.phase;
+  });
+  return std::max<Index>(count, 1) - 1;
+}
+
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
     if (!is_counted_row(problem, index) || problem.rows[index].is_balance()) return false;
@@ -258,7 +273,9 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
     // Its rows are the most doubtful of many feeders, and far apart. So each counts only at its own branch.
     if (child.factor->has_many_feeders) {
       for (const Index variable : child.variables)
-        solution.variables[variable].contradiction_count += count_rows_at(variable, false);
+        solution.variables[variable].contradiction_count +=
+            count_rows_at(variable, false) +
+            count_further_heads(problem, child, {rows.data(), rows.size()}, problem.variables[variable]);
       continue;
     }
     const std::size_t tested_count = count_tested_rows(*child.factor);
