@@ -96,6 +96,8 @@ Within a snapshot, the streams' order mattered too: a frame without any change c
 ## What stays undecidable
 
 - A sensor that freezes, and a constant load behind a noise-free meter, give the same inputs. Leaving the value out is true of both.
+- A good voltmeter with steps of two sigmas flickers between two of them, and then rests for much longer (K260, accuracy-12). A stopped one gives the same readings.
+  Exempting such sensors, or labelling them held, would believe a stopped one during a sag, so neither was built.
 - A coarse or slowly polled sensor is believed until three of its intervals have passed.
 - A sensor that stops before any running gateway has seen three changes, with no stored verdict, looks constant.
 - At a period below 238 ms the input cutoff exceeds the period, so a frame that is over a period late can still be overtaken.

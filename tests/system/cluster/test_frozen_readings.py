@@ -53,6 +53,20 @@ def test_batch_leaves_frozen_values_out(case, feeder):
     assert case.estimate_files("--keep-bad-data")[-1].report["frozen_sensors"] == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flicker between two steps sets the repetition limit")
+def test_coarse_voltmeter_that_is_right_is_not_frozen(case, feeder):
+    """The true voltage is near the middle of two steps, each of two sigmas, and then settles at one."""
+    sensor_id = feeder.voltage_sensors[1]
+    step = 2 * find_element(feeder.dataset, sensor_id)["u_sigma"]
+    snapshots = [feeder.flows[0].simulate_readings(feeder.rng) for _ in range(12)]
+    voltage = step * round(find_element(snapshots[0], sensor_id)["u_measured"] / step)
+    for index, snapshot in enumerate(snapshots):
+        find_element(snapshot, sensor_id)["u_measured"] = voltage + (step if index in (1, 3) else 0)
+    case.write_files(feeder.dataset, snapshots)
+
+    assert case.estimate_files()[-1].report["frozen_sensors"] == []
+
+
 def publish_snapshot(cluster, make_snapshot, gateway_indices=(0, 1)):
     """Returns the ID of the next published snapshot and its frozen sensors."""
     while True:
