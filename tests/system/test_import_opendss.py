@@ -149,6 +149,20 @@ def test_rated_voltages_do_not_depend_on_the_switch_states(import_circuit, befor
     assert import_circuit(FEEDER + before_bases + BASES + after_bases).network["data"]["node"] == expected
 
 
+@pytest.mark.parametrize(
+    "addition",
+    [
+        "new line.earth bus1=plant bus2=plant.0.0.0 switch=yes\nopen line.earth 1",
+        "new line.tie phases=1 bus1=fork.1 bus2=pole.2 switch=yes enabled=no",
+        "new vsource.standby bus1=plant basekv=12.47 angle=120 mvasc3=100 mvasc1=100 enabled=no",
+    ],
+    ids=["earthing_switch", "tie_between_phases", "standby_source"],
+)
+def test_open_element_that_would_short_the_feeder_changes_no_voltage_base(import_circuit, addition):
+    expected = import_circuit(FEEDER + BASES).network["data"]["node"]
+    assert import_circuit(FEEDER + addition + BASES).network["data"]["node"] == expected
+
+
 FOUR_WIRE_SERVICE = """
 new linecode.cable nphases=4 units=km normamps=100 rmatrix=[0.26|0.05 0.26|0.05 0.05 0.26|0.05 0.05 0.05 0.26]
 ~ xmatrix=[0.78|0.70 0.78|0.68 0.70 0.78|0.70 0.68 0.70 0.78] cmatrix=[0|0 0|0 0 0|0 0 0 0]

@@ -41,7 +41,7 @@ class Bus:
     base_voltage: float  # line to neutral
     voltages: dict[int, complex]  # in V, by conductor
     position: tuple[float, float] | None
-    # Of its phases, with every switch closed and no load.
+    # Of its phases, with every switch closed and no load. Those of the solution if closing lowers them.
     no_load_voltages: list[complex] = field(default_factory=list)
 
 
@@ -188,8 +188,10 @@ def _read_active_circuit() -> Circuit:
         _close_element(element)
     dss.Text.Command("calcvoltagebases")
     for name, closed_bus in _read_buses(has_solution=True).items():
-        buses[name].base_voltage = _select_base(buses[name], closed_bus)
-        buses[name].no_load_voltages = [voltage for number, voltage in closed_bus.voltages.items() if number <= 3]
+        bus = buses[name]
+        reference = bus if _is_shorted_by_closing(bus, closed_bus) else closed_bus
+        bus.base_voltage = _select_base(bus, reference)
+        bus.no_load_voltages = [voltage for number, voltage in reference.voltages.items() if number <= 3]
     for step in range(max(len(element.step_states) for element in elements)):
         _read_matrices([element for element in elements if step < len(element.step_states)], step)
     bases = [1e3 * kv / math.sqrt(3) for kv in dss.Settings.VoltageBases() if kv > 0]
@@ -198,9 +200,19 @@ def _read_active_circuit() -> Circuit:
     )
 
 
+def _get_largest_voltage(bus: Bus) -> float:
+    return max(map(abs, bus.voltages.values()), default=0)
+
+
+def _is_shorted_by_closing(bus: Bus, closed_bus: Bus) -> bool:
+    """Closing an earthing switch, or a tie between different phases, lowers a voltage that fits its base."""
+    own_voltage, closed_voltage = map(_get_largest_voltage, (bus, closed_bus))
+    return closed_voltage < own_voltage and is_plausible_base(bus.base_voltage, own_voltage)
+
+
 def _select_base(bus: Bus, closed_bus: Bus) -> float:
     """A script may compute its bases while a switch or a phase is open. `closed_bus` has the voltages without load."""
-    own_voltage, closed_voltage = (max(map(abs, item.voltages.values()), default=0) for item in (bus, closed_bus))
+    own_voltage, closed_voltage = map(_get_largest_voltage, (bus, closed_bus))
     if is_plausible_base(bus.base_voltage, closed_voltage):
         return bus.base_voltage
     is_energized = own_voltage > _MIN_ENERGIZED_VOLTAGE_PU * bus.base_voltage > 0
