@@ -76,9 +76,12 @@ std::shared_ptr<const LayoutIndex> RouterPool::find_index(SnapshotId snapshot_id
 }
 
 void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
-  if (const TopologyRecord* newest = find_record(std::numeric_limits<SnapshotId>::max())) {
-    load_own_areas(*newest);
-  }
+  const auto load_newest_areas = [this] {
+    if (const TopologyRecord* newest = find_record(std::numeric_limits<SnapshotId>::max())) {
+      load_own_areas(*newest);
+    }
+  };
+  load_newest_areas();
   for (const auto& [key, model] : models_) {
     for (const std::shared_ptr<const Frame>& frame : model.router->take_outdated_frames()) {
       on_outdated_frame(model.directory->stream_names(static_cast<int>(frame->stream)), *frame);
@@ -112,6 +115,8 @@ void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {
              (model.version >= oldest->model_version() || are_own_areas_loaded);
     });
   }
+  // is_ready checks the areas loaded last, and only the newest model's routers load their routes without a frame.
+  load_newest_areas();
   catalogs_.evict_idle_entries();
 }
 
