@@ -212,3 +212,13 @@ Three rules of the new fault runs were widened after a failure. A reader who did
 | Frozen sensors need no proof in a run's first snapshots, if the cluster had another load before | Justified: the record lacks the earlier values. Runs without an earlier load are checked as before |
 | A delayed report without a time may be logged at any time from its earliest to its arrival | Justified, as that is the ordering rule's interval. It cannot notice a time that is too early within that interval |
 | With telemetry, a model's first estimate is not solved | Not read. It follows the condition on activations |
+
+## Backfed conductors
+
+An independent tester read the three tests that cc8542eb changed, and compared their conductors with the power flow.
+
+| Test | Verdict |
+|---|---|
+| `test_backfeed_of_a_reported_open_conductor_is_exact_and_not_suspect` | The old test was wrong: it required `deenergized` at 0.224 pu, and a suspect zone for correct states and readings. The new one is **stricter**, since its limit on the error now includes that conductor |
+| `test_reported_opening_of_one_regulator_misleads_nobody` | The old test was wrong: the conductors have 0.468 and 0.512 pu. The new one named no phase, and under `open_cb` another phase is `magnitude_only` anyway. Its zone is suspect, so no value was checked. **Tightened** to the open phase's status and magnitude |
+| `test_switching_transfers_and_deenergizes_phases` | The old test was wrong: the conductor has 0.598 pu. The new status is as exact, and the spare lateral still checks `deenergized`. Its zones are suspect, so the new value was unchecked. **Tightened** to the true magnitude |

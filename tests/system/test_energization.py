@@ -83,6 +83,32 @@ def test_only_a_conductor_without_voltage_is_deenergized(run_gridse, gridse_bina
             assert abs(magnitude - true_magnitude) < (0.05 if key in dead_phases else 4 * sigma)
 
 
+# Each gives the open phase of the bus "yard" 0.25 to 0.5 pu.
+MISSED_BACKFEEDS = {
+    "floating_wye_delta": """
+        new transformer.shop buses=[yard.1.2.3.4 shop] conns=[wye delta] kvs=[12.47 0.48] kvas=[300 300] xhl=5
+        new load.shop bus1=shop conn=delta kv=0.48 kw=30 kvar=4 model=2
+        """,
+    "star_with_reactor": """
+        new load.y bus1=yard.1.2.3.4 kv=12.47 kw=300 model=2
+        new reactor.star phases=1 bus1=yard.4 r=10 x=600
+        """,
+    "lightly_loaded_cable": """
+        new line.cable bus1=yard bus2=shop linecode=three length=20 units=km
+        new load.y bus1=shop kv=12.47 kw=1 model=2
+        """,
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282: some backfed conductors are published as 0")
+@pytest.mark.parametrize("name", MISSED_BACKFEEDS)
+def test_backfed_conductor_is_right_or_has_no_value(run_gridse, gridse_binary, tmp_path, name):
+    _, phases = estimate_circuit(run_gridse, gridse_binary, tmp_path, OPEN_PHASE + MISSED_BACKFEEDS[name])
+
+    _, magnitude, sigma, true_magnitude = phases["yard", 2]
+    assert magnitude is None or abs(magnitude - true_magnitude) < max(0.05, 6 * (sigma or 0))
+
+
 def test_backfed_conductor_has_the_magnitude_of_its_voltmeter(run_gridse, gridse_binary, tmp_path):
     estimate, phases = estimate_circuit(run_gridse, gridse_binary, tmp_path, OPEN_PHASE + DELTA_WYE, ["shop"])
 

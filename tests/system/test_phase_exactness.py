@@ -84,8 +84,8 @@ def test_backfeed_of_a_reported_open_conductor_is_exact_and_not_suspect(phase_ca
     assert not estimate.is_suspect.any()
 
 
-@pytest.mark.parametrize("name", ["reg_b", "open_cb"])
-def test_reported_opening_of_one_regulator_misleads_nobody(phase_case, gridse_binary, tmp_path, name):
+@pytest.mark.parametrize(("name", "phase_index"), [("reg_b", 1), ("open_cb", 2)])
+def test_reported_opening_of_one_regulator_misleads_nobody(phase_case, gridse_binary, tmp_path, name, phase_index):
     circuit = write_circuit(tmp_path, FEEDER + opendss_circuits.THREE_WIRE_DELTA + BASES)
     model = import_model(gridse_binary, circuit, tmp_path)
     network = phase_case.add_sensors(model.path)
@@ -98,7 +98,9 @@ def test_reported_opening_of_one_regulator_misleads_nobody(phase_case, gridse_bi
     regulator["to_status"] = 1
     options = "--updates", phase_case.write_document("updates.json", update), "--keep-unlisted-values"
     estimate = phase_case.estimate_network(network, truth, *options)
-    assert "magnitude_only" in estimate.elements[regulator["to_node"]]["status"]
+    node, true_node = estimate.elements[regulator["to_node"]], estimate.true_elements[regulator["to_node"]]
+    assert node["status"][phase_index] == "magnitude_only"
+    assert node["u_pu"][phase_index] == pytest.approx(true_node["u_pu"][phase_index], abs=MAX_ERROR_PU)
     assert not (estimate.true_magnitudes[estimate.statuses == "deenergized"] > 0.05).any()
     assert estimate.count_misleading_values() == 0
 

@@ -48,6 +48,17 @@ def test_model_of_the_second_release_is_compiled_again(gridse_binary, tmp_path):
         assert cluster.exchange_json("GET", "/v1/models")["models"] == models
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: an upgrade keeps the plans of 0.4.0")
+def test_per_phase_model_of_the_fourth_release_is_compiled_again(gridse_binary, tmp_path):
+    """Its stored plans mark no backfed conductor."""
+    with tarfile.open(FIXTURE_DIRECTORY / "phases/0.4.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        models = cluster.exchange_json("GET", "/v1/models")["models"]
+    assert len(models) > 1
+    assert (models[0]["author"], models[0]["model_sha256"]) == ("gridse", models[1]["model_sha256"])
+
+
 def test_upgrade_does_not_excuse_a_row_of_an_unknown_element(gridse_binary, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / "links/0.2.0.tar.xz") as archive:
         archive.extractall(tmp_path)

@@ -148,7 +148,9 @@ def test_switching_transfers_and_deenergizes_phases(run_gridse, gridse_binary, s
     estimates = case.estimate_files(truths, fixed, "--updates", updates)
     spare_statuses = [estimate.elements[model.get_id("spare")]["status"][2] for estimate in estimates]
     assert spare_statuses == ["estimated", "estimated", "deenergized", "deenergized"]
-    assert estimates[2].elements[model.get_id("fork")]["status"] == ["estimated", "magnitude_only", "estimated"]
+    fork, true_fork = estimates[2].elements[model.get_id("fork")], estimates[2].true_elements[model.get_id("fork")]
+    assert fork["status"] == ["estimated", "magnitude_only", "estimated"]
+    assert fork["u_pu"][1] == pytest.approx(true_fork["u_pu"][1], abs=1e-4)
     assert max(np.nanmax(abs(estimates[index].phasors - estimates[index].true_phasors)) for index in (0, 1, 3)) < 1e-4
     assert not any(estimate.count_misleading_values() for estimate in estimates)
 

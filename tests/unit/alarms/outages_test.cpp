@@ -1,6 +1,7 @@
 // Generators that stop, and voltmeters that read far too low. A power flow is the truth.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -57,6 +58,31 @@ TEST_F(GeneratorStopTest, StopOfScatteredGeneratorsRaisesNoOpening) {
 TEST_F(GeneratorStopTest, HeadFlowConfirmsAnOpeningAboveAllGenerators) { expect_opening_at(5, /*is_confirmed=*/true); }
 
 TEST_F(GeneratorStopTest, OpeningOfFewLoadsIsUnconfirmed) { expect_opening_at(29, /*is_confirmed=*/false); }
+
+TEST_F(GeneratorStopTest, OpeningBeyondAClosedTieRaisesAnAlarm) {
+  add_line(own.node_ids[2], other.node_ids[2], 0.1);
+  ASSERT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  stop_generators(5);
+  set_levels({own.load_ids.begin() + 3, own.load_ids.end()}, 0);
+  const bool has_alarm = evaluate_snapshot(UNREPORTED_OPENING);
+  // Expected failure: K280 of docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_alarm), "has_alarm");
+}
+
+TEST(DeadVoltmeterTest, ZeroThatAnotherVoltmeterRefutesRaisesNoAlarm) {
+  AlarmScenario scenario;
+  scenario.set_levels(scenario.own.load_ids, 0.3);
+  scenario.add_voltmeter(scenario.own.node_ids[4]);
+  scenario.add_voltmeter(scenario.own.node_ids[5]);
+  scenario.voltage_offsets[scenario.add_voltmeter(scenario.own.node_ids[4])] = -0.98;
+  scenario.set_origins({scenario.own.end_voltmeter_id}, std::nullopt);
+  ASSERT_FALSE(scenario.evaluate_snapshot(UNDERVOLTAGE));
+  // The loads beyond the line 20 stop, which makes the zone suspect.
+  scenario.set_levels({scenario.own.load_ids.begin() + 18, scenario.own.load_ids.end()}, 0);
+  const bool has_alarm = scenario.evaluate_snapshot(UNDERVOLTAGE);
+  // Expected failure: K283 of docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_alarm), "has_alarm");
+}
 
 TEST(DeadVoltmeterTest, OutageThatNoSnapshotPrecedesRaisesAnAlarm) {
   AlarmScenario scenario;
