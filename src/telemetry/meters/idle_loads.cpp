@@ -14,6 +14,9 @@ constexpr double kSmallestUsualPeakRatio = 0.25;
 // The standard deviation of a power that is 0 or 1 with equal probabilities.
 constexpr double kRestartSigmaShare = 0.5;
 
+// A week's peak counts up to this multiple of the median daily peak, so a load that ran on few days is still idle.
+constexpr double kMaxDailyPeakRatio = 2;
+
 // Magnitudes of active powers, in W.
 struct WeeklyPeak {
   Id id = 0;
@@ -22,12 +25,17 @@ struct WeeklyPeak {
 };
 
 std::map<Id, double> find_peak_powers(const MeteredWeek& week) {
-  std::map<Id, double> peaks;
+  std::map<Id, std::vector<double>> daily_peaks;
   for (const MeteredDay& day : week) {
     for (const auto& [id, hours] : day) {
-      double& peak = peaks[id];
+      double& peak = daily_peaks[id].emplace_back();
       for (const MeteredHour& hour : hours) peak = std::max<double>(peak, std::abs(hour.p));
     }
+  }
+  std::map<Id, double> peaks;
+  for (auto& [id, powers] : daily_peaks) {
+    const double weekly_peak = std::ranges::max(powers);
+    peaks[id] = std::min(weekly_peak, kMaxDailyPeakRatio * estimation::compute_median(powers));
   }
   return peaks;
 }

@@ -7,7 +7,7 @@
 namespace gridse::telemetry {
 
 // Returns for each ID of `week` the standard deviation, in W, that its priors need in order to cover a restart. It is 0
-// for a load that has reached the usual share of its specified power.
+// for a load that has reached the usual share of its specified power on most days.
 std::map<Id, double> compute_idle_sigmas(const MeteredWeek& week, const grid::Network& network);
 
 }  // namespace gridse::telemetry

@@ -76,6 +76,20 @@ TEST_F(LoadProfileTest, PriorOfAnIdleWeekCoversTheSpecifiedPower) {
   EXPECT_LT(find_prior(0).value().sigma, 0.1 * kSpecifiedPowerW);
 }
 
+TEST_F(LoadProfileTest, LoadThatRanOnFewDaysIsIdle) {
+  constexpr double kSpecifiedPowerW = 600e3;
+  network_.sym_loads[0].p_specified = kSpecifiedPowerW;
+  const auto upload_days = [&](int running_day_count) {
+    for (int day = 0; day < 5; ++day) {
+      upload_rows(fmt::format("13,2027-01-{0} 03:00,{1},,60\n13,2027-01-{0} 09:00,0,,60", 11 + day,
+                              day < running_day_count ? 500 : 0));
+    }
+    return find_prior(0).value().sigma;
+  };
+  EXPECT_GT(4 * upload_days(1), kSpecifiedPowerW);
+  EXPECT_LT(upload_days(4), 0.1 * kSpecifiedPowerW);
+}
+
 TEST_F(LoadProfileTest, IdleLoadWithoutAnyScaleGetsNoPrior) {
   upload_rows("13,2027-01-11 09:00,0");
   EXPECT_EQ(find_prior(0), std::nullopt);
