@@ -72,8 +72,7 @@ Circuit make_remaining_circuit(const BaseCase& base) {
 }
 
 // Returns voltages that fit the model wherever the estimate has no phasor.
-std::vector<Complex> solve_remaining_voltages(const BaseCase& base) {
-  const power_flow::Solver solver(make_remaining_circuit(base));
+std::vector<Complex> solve_remaining_voltages(const power_flow::Solver& solver, const BaseCase& base) {
   power_flow::Inputs inputs{.powers = base.inputs.powers};
   for (const Index conductor : solver.get_circuit().fixed_conductors) {
     inputs.fixed_voltages.push_back(base.state.voltages[conductor]);
@@ -121,7 +120,7 @@ void complete_source_currents(BaseCase& base) {
   }
 }
 
-void complete_currents(std::span<const Complex> solved_voltages, BaseCase& base) {
+void complete_currents(const power_flow::Solver& solver, std::span<const Complex> solved_voltages, BaseCase& base) {
   const Circuit& circuit = base.circuit;
   std::vector<Complex>& currents = base.state.currents;
   power_flow::visit_linear_elements(circuit, [&](grid::ElementLocation element) {
@@ -131,12 +130,15 @@ void complete_currents(std::span<const Complex> solved_voltages, BaseCase& base)
       if (!is_known(current)) current = power_flow::compute_model_current(circuit, range, row, solved_voltages);
     }
   });
-  for (Index index = 0; const power_flow::Load& load : circuit.loads) {
+  for (Index index = 0; index < circuit.loads.size(); ++index) {
+    const power_flow::Load& load = circuit.loads[index];
     const Complex voltage = compute_voltage(circuit.ports[load.port].conductors, base.state.voltages);
-    const Complex power = base.inputs.powers[index++] / circuit.get_base_power() *
-                          power_flow::compute_power_ratio(load.type, load.rated_voltage, voltage);
-    currents[load.port] =
-        load.is_supplied ? power_flow::convert_to_current(load.is_generator ? -power : power, voltage) : 0;
+    const Complex rated_power = load.is_generator ? -base.inputs.powers[index] : base.inputs.powers[index];
+    // `solver` has the impedance of a backfed load, but not every supplied one.
+    const Complex power = load.is_supplied
+                              ? rated_power * power_flow::compute_power_ratio(load.type, load.rated_voltage, voltage)
+                              : solver.compute_consumed_power(index, 0, voltage);
+    currents[load.port] = power_flow::convert_to_current(power / circuit.get_base_power(), voltage);
   }
   for (const auto [from, to] : circuit.ties) currents[from] = currents[to] = 0;
   complete_source_currents(base);
@@ -173,9 +175,10 @@ BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index,
   base.priors = collect_priors(zones, index, base.circuit, tolerances);
   divide_shared_injections(zones, index, base);
   set_load_powers(base);
-  const std::vector<Complex> solved_voltages = solve_remaining_voltages(base);
+  const power_flow::Solver solver(make_remaining_circuit(base));
+  const std::vector<Complex> solved_voltages = solve_remaining_voltages(solver, base);
   merge_voltages(solved_voltages, base);
-  complete_currents(solved_voltages, base);
+  complete_currents(solver, solved_voltages, base);
   estimate_source_voltages(base);
   return base;
 }

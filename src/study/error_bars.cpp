@@ -68,6 +68,20 @@ std::vector<ElementError> list_element_errors(const BaseCase& base, SignGenerato
   return errors;
 }
 
+// Returns `errors` after the change. A tap moves from its actual position, so a doubt about that becomes a ratio error.
+std::vector<ElementError> add_tap_errors(const BaseCase& base, const Update& update, std::vector<ElementError> errors) {
+  for (const grid::ElementChange& change : update.change) {
+    const auto sigma = base.priors.tap_sigmas.find(change.id);
+    if (!change.tap_pos || sigma == base.priors.tap_sigmas.end()) continue;
+    for (ElementError& error : errors) {
+      grid::visit_element(base.network, error.element, [&](const auto& element) {
+        if (element.id == change.id) error.voltage_sigma += sigma->second;
+      });
+    }
+  }
+  return errors;
+}
+
 // Returns the change of the magnitude of `value`, to first order.
 double project_error(Complex error, Complex value) {
   return value == 0.0 ? 0 : (error * std::conj(value)).real() / power_flow::compute_magnitude(value);
@@ -212,11 +226,12 @@ ErrorBars compute_error_bars(const BaseCase& base, const Update& update, const p
   SignGenerator generator;
   const PowerErrorSampler powers(base, generator);
   const std::vector<ElementError> elements = list_element_errors(base, generator);
+  const std::vector<ElementError> changed_elements = add_tap_errors(base, update, elements);
   std::vector<ErrorMoments> moments(base.buses.size());
   for (int sample = 0; sample < kSampleCount; ++sample) {
     const power_flow::Inputs inputs = powers.perturb_inputs(sample);
     const std::vector<double> base_errors = before.add_sample(sample, inputs, elements);
-    const std::vector<double> errors = after.add_sample(sample, inputs, elements);
+    const std::vector<double> errors = after.add_sample(sample, inputs, changed_elements);
     for (Index conductor = 0; conductor < moments.size(); ++conductor) {
       const double change = errors[conductor] - base_errors[conductor];
       moments[conductor].base_variance += std::norm(base_errors[conductor]) / kSampleCount;

@@ -71,6 +71,19 @@ void disclose_angles(BaseCase& base) {
   }
 }
 
+// An estimate omits the voltages and currents of backfed conductors, but the power flow of a study has them. So they
+// come from the model, like those of any bus without an estimate.
+void clear_backfed_phasors(BaseCase& base) {
+  const auto is_backfed = [&](Index conductor) { return base.state.backfed_magnitudes.contains(conductor); };
+  for (const auto& [conductor, magnitude] : base.state.backfed_magnitudes) {
+    base.state.voltages[conductor] = kUnknownPhasor;
+  }
+  for (Index index = 0; index < base.circuit.ports.size(); ++index) {
+    const power_flow::Port& port = base.circuit.ports[index];
+    if (port.is_closed && std::ranges::any_of(port.conductors, is_backfed)) base.state.currents[index] = kUnknownPhasor;
+  }
+}
+
 // Returns the estimated tap positions minus the reported ones, by ID.
 std::map<Id, int> list_tap_offsets(std::span<const EstimatedZone> zones) {
   std::map<Id, int> offsets;
@@ -183,6 +196,7 @@ void set_estimated_state(std::span<const EstimatedZone> zones, const grid::Eleme
                         : add_currents({zone.plan, result, zone.readings}, index, base);
     add_descriptions(zone, index, base);
   }
+  clear_backfed_phasors(base);
   disclose_angles(base);
   // A plan has one pin per winding at a star point, but the circuit only one port, for their sum.
   for (Index port = 0; port < circuit.ports.size(); ++port) {

@@ -1,5 +1,6 @@
 #include "study/priors.h"
 
+#include "estimation/rows/circuit.h"
 #include "estimation/rows/load_prior.h"
 #include "grid/couplings.h"
 #include "results/zone_state.h"
@@ -10,6 +11,10 @@ namespace {
 using grid::ApplianceKind;
 using grid::SensorKind;
 using grid::Tolerance;
+
+// A ratio error may hide a wrong tap position if it exceeds this share of a step, and this multiple of its tolerance.
+constexpr double kHiddenTapShare = 0.25;
+constexpr double kHiddenTapSigmaCount = 2;
 
 class PriorCollector {
  public:
@@ -64,6 +69,22 @@ class PriorCollector {
     }
   }
 
+  void add_tap_doubts(const EstimatedZone& zone) {
+    for (Index number = 0; number < zone.plan.branches.size(); ++number) {
+      const grid::PlanBranch& branch = zone.plan.branches[number];
+      if (branch.tap_step == 0 ||
+          std::ranges::count(zone.result.rejected_states, branch.id, &estimation::RejectedState::element_id) > 0) {
+        continue;
+      }
+      double sigma = compute_hidden_tap_error(zone, number);
+      for (const estimation::Cause& cause : zone.result.causes) {
+        if (cause.kind != estimation::CauseKind::kTapPosition || cause.element_id != branch.id) continue;
+        sigma = std::max(sigma, std::sqrt(cause.probability) * std::abs(cause.estimated_offset * branch.tap_step));
+      }
+      if (sigma > 0) priors_.tap_sigmas[branch.id] = std::max(priors_.tap_sigmas[branch.id], sigma);
+    }
+  }
+
   Priors take_priors() { return std::move(priors_); }
 
  private:
@@ -71,6 +92,22 @@ class PriorCollector {
 
   [[nodiscard]] const power_flow::ElementRange& get_range(Id id) const {
     return circuit_.get_range(index_.get_element(id));
+  }
+
+  // Returns the size of a branch's estimated ratio error if that may be a part of a wrong tap position, and else 0.
+  // The estimator can absorb such an error without listing a cause.
+  [[nodiscard]] double compute_hidden_tap_error(const EstimatedZone& zone, Index number) const {
+    const grid::PlanBranch& branch = zone.plan.branches[number];
+    if (zone.result.branch_errors.empty() || !branch.is_closed()) return 0;
+    if (branch.correction && branch.correction->tap_offset != 0) return 0;
+    const estimation::BusEstimate& bus = zone.result.buses[*branch.ends[1].bus];
+    if (bus.u_pu == 0) return 0;
+    const Complex voltage_error =
+        Complex(zone.result.branch_errors[number].current_correction) * estimation::compute_series_impedance(branch);
+    const double error = std::abs((voltage_error / std::polar(bus.u_pu, bus.u_angle)).real());
+    const double threshold = std::max(kHiddenTapShare * std::abs(branch.tap_step),
+                                      kHiddenTapSigmaCount * priors_.tolerances[Tolerance::kRatio]);
+    return error > threshold ? error : 0;
   }
 
   [[nodiscard]] double convert_variance(const grid::Reading& reading, std::size_t component) const {
@@ -151,7 +188,10 @@ Priors collect_priors(std::span<const EstimatedZone> zones, const grid::ElementI
                       const power_flow::Circuit& circuit, const grid::Tolerances& tolerances) {
   PriorCollector collector(index, circuit, tolerances);
   for (const EstimatedZone& zone : zones) collector.add_readings(zone);
-  for (const EstimatedZone& zone : zones) collector.add_model(zone.plan);
+  for (const EstimatedZone& zone : zones) {
+    collector.add_model(zone.plan);
+    collector.add_tap_doubts(zone);
+  }
   return collector.take_priors();
 }
 

@@ -2,6 +2,8 @@
 
 // What the readings and the estimator's priors say about each power, flow and impedance of a circuit.
 
+#include <map>
+
 #include "grid/tolerances.h"
 #include "power_flow/circuit.h"
 #include "study/estimated_zone.h"
@@ -33,6 +35,9 @@ struct Priors {
   std::vector<double> flow_variances;       // by port of a branch or a source
   std::vector<double> injection_variances;  // by conductor
   std::vector<bool> is_calibrated;          // by the first port of a branch
+  // By the ID of a transformer whose tap position the estimate doubts without rejecting it: the relative sigma of its
+  // ratio from that doubt.
+  std::map<Id, double> tap_sigmas{};
 };
 
 // Returns the index of the port of a zone's appliance, relative to the first port of its element.

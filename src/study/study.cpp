@@ -154,6 +154,12 @@ StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, con
                       "takes tap_pos {} as its actual position.",
                       element.id, offset->second, *element.tap_pos));
     }
+    if (element.tap_pos && base.priors.tap_sigmas.contains(element.id)) {
+      result.assumptions.push_back(
+          fmt::format("The readings put the present tap position of transformer {} in doubt. The study assumes it, and "
+                      "its error bars cover another.",
+                      element.id));
+    }
   }
   grid::apply_topology_change(update.change, index, result.network);
   Circuit circuit = power_flow::build_circuit(result.network, index);

@@ -378,3 +378,74 @@ def test_per_phase_study_without_load_meters(run_gridse, gridse_binary, start_cl
     assert opening.lost_load["p"] > 1e5
     assert decrease == pytest.approx(opening.lost_load["p"], rel=0.1)
     assert model.get_id("fork") in set(tap_change.violations.query("kind == 'unbalance'").element_id)
+
+
+# With the further nodes, the estimate absorbs the error without listing a cause.
+@pytest.mark.parametrize("further_node_count", [0, 60])
+def test_doubted_tap_position_widens_the_error_bars_of_its_change(start_client, further_node_count):
+    grid = UnmeteredFeeder()
+    node = grid.nodes[0]
+    for _ in range(further_node_count):
+        previous_node, node = node, grid.add_node()
+        grid.add_line(previous_node, node, 0.1, c1=0)
+        grid.add_load(node, 1e4 + 3e3j)
+    # One sensor cannot separate a wrong tap from its own gain error.
+    grid.add_voltage_sensor(grid.high_node)
+    _, client = start_client(grid.dataset)
+    actual = {"transformer": [{"id": grid.transformer, "tap_pos": 2}]}
+    doubted, undisputed = (grid.publish_truth(client, update) for update in (actual, {}))
+    truth = abs(PowerFlow(apply_update(grid.dataset, actual)).node_voltages[1])
+
+    def study_busbar(estimate):
+        study = client.run_study(actual, estimate.snapshot_id)
+        busbar = study.buses.loc[grid.nodes[0]]
+        assert abs(busbar.u_pu - truth) < 4.5 * busbar.u_sigma_pu
+        return busbar.u_sigma_pu / estimate.buses.u_sigma_pu[grid.nodes[0]], study.assumptions
+
+    assert "in doubt" in study_busbar(doubted)[1][0]
+    assert study_busbar(undisputed) == (pytest.approx(1, rel=0.2), [])
+
+
+FUSED_FEEDER = """
+clear
+new circuit.sample basekv=12.47 pu=1.02
+new linecode.three nphases=3 units=km normamps=200 rmatrix=[0.41|0.09 0.42|0.1 0.08 0.4]
+~ xmatrix=[0.63|0.31 0.65|0.26 0.24 0.64] cmatrix=[9|0 9|0 0 9]
+new line.trunk bus1=sourcebus bus2=fork linecode=three length=6 units=km
+new line.a phases=1 bus1=fork.1 bus2=fuse.1 r1=0.01 x1=0.01 length=1
+new line.b like=a bus1=fork.2 bus2=fuse.2
+new line.c like=a bus1=fork.3 bus2=fuse.3
+new line.spur bus1=fuse bus2=plant linecode=three length=5 units=km
+new load.wye bus1=plant phases=3 conn=wye kv=12.47 kw=900 kvar=300
+"""
+DELTA_LOAD = "new load.delta bus1=plant phases=3 conn=delta kv=12.47 kw=1800 kvar=700\n"
+DELTA_COILS = """
+new transformer.service phases=3 windings=2 buses=[plant low] conns=[delta wye] kvs=[12.47 0.48] kvas=[2000 2000] xhl=5
+new load.low bus1=low phases=3 conn=wye kv=0.48 kw=1200 kvar=400
+"""
+
+
+@pytest.mark.parametrize("backfeed", [DELTA_LOAD, DELTA_COILS], ids=["load", "coils"])
+def test_study_starts_from_an_estimate_with_a_backfed_phase(
+    run_gridse, gridse_binary, start_cluster, tmp_path, backfeed
+):
+    model = import_model(gridse_binary, write_circuit(tmp_path, FUSED_FEEDER + backfeed + BASES), tmp_path)
+    opening, closing = (
+        {"asym_line": [{"id": model.get_id("Line.a"), "from_status": status, "to_status": status}]} for status in (0, 1)
+    )
+    document = json.loads(model.path.read_text())
+    (tmp_path / "open.json").write_text(json.dumps(document | {"data": apply_update(document["data"], opening)}))
+    trials = StudyTrials(run_gridse, tmp_path, tmp_path / "open.json", "substation")
+    (tmp_path / "input.json").write_text(json.dumps(trials.document))
+    cluster = start_cluster("--period-ms", PERIOD_MS, network=tmp_path / "input.json")
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=60) as client:
+        estimate = publish_frame(client, trials.frame)
+        unchanged, restoration = (client.run_study(update, estimate.snapshot_id) for update in ({}, closing))
+
+    estimated = estimate.tables["phases"]
+    assert list(estimated.status[model.get_id("plant")] == "unobservable") == [True, False, False]
+    np.testing.assert_allclose(unchanged.tables["phases"].u_pu, estimated.u_pu, rtol=0, atol=1e-6)
+    assert unchanged.violations.empty
+    scores = trials.score_study(restoration, trials.solve_power_flow(closing)).dropna()
+    assert len(scores) >= 9
+    assert (scores.error.abs() < 4 * scores.sigma).all()
