@@ -24,9 +24,6 @@ DoubtReporter::DoubtReporter(const TelemetryModel& model, const std::vector<Sour
   for (Index point = 0; on_notice_ && point < model.map.points.size(); ++point) {
     if (!model.map.points[point].is_measurement()) points_[*model.point_sources[point]].push_back(point);
   }
-  for (auto& [source, points] : points_) {
-    std::ranges::sort(points, {}, [&model](Index point) { return model.map.points[point].element_id; });
-  }
   for (const std::string& name : peers) peers_[name];
 }
 
@@ -95,7 +92,7 @@ std::set<Id> DoubtReporter::assess_switches(std::int64_t time_ms, protocol::Swit
       const std::optional<SwitchDoubt> doubt = tracker_.find_doubt(point, time_ms);
       // An estimate that a report is not logged in time for is named by too_late_for.
       if (!doubt || doubt->cause == kOverriddenCause || doubt->cause == kNotYetLoggedCause) continue;
-      const Id element_id = model_.map.points[point].element_id;
+      // The peer's point map may be bound to another model.
       const std::optional<Id> active_id = model_.map.points[point].active_element_id;
       if (!active_id) continue;
       if (doubt->reported_value) {
@@ -104,9 +101,10 @@ std::set<Id> DoubtReporter::assess_switches(std::int64_t time_ms, protocol::Swit
         if (contradicted_points.contains(point)) element_ids.insert(*active_id);
         continue;
       }
-      source_evidence.add_unconfirmed_element_ids(element_id);
-      if (!is_confirmed_by_peer(name, element_id, time_ms)) element_ids.insert(*active_id);
+      source_evidence.add_unconfirmed_element_ids(*active_id);
+      if (!is_confirmed_by_peer(name, *active_id, time_ms)) element_ids.insert(*active_id);
     }
+    std::ranges::sort(*source_evidence.mutable_unconfirmed_element_ids());
     if (statuses_[source].is_delivering()) (*evidence.mutable_sources())[name] = std::move(source_evidence);
   }
   return element_ids;

@@ -52,7 +52,7 @@ class DoubtReporter {
   Timing timing_;
   PeerSender send_to_peer_;
   NoticeHandler on_notice_;
-  std::map<Index, std::vector<Index>> points_;  // by source index, ascending by element ID
+  std::map<Index, std::vector<Index>> points_;  // by source index
   std::map<std::string, Peer> peers_;
   std::int64_t check_time_ms_ = 0;
   std::set<Index> contradicted_points_;  // at that time

@@ -36,6 +36,12 @@ def test_held_value_is_not_from_after_its_snapshot(gridse_binary):
     run_disabled_test(gridse_binary.with_name("telemetry_test"), "ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K301: a switching applies to the snapshot before it")
+def test_later_switching_over_an_asymmetric_link_is_flagged(gridse_binary):
+    name = "LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag"
+    run_disabled_test(gridse_binary.with_name("telemetry_test"), name)
+
+
 @pytest.mark.parametrize("seed", [78039957, 81006219])
 def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
     executable = gridse_binary.with_name("simulate")

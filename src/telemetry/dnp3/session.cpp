@@ -51,6 +51,12 @@ class Session final : public outstation::Session {
   void handle_bytes(std::string_view bytes) override { link_.handle_bytes(bytes); }
   void send_probe() override { queue_request(Request::kReadEvents); }
   void send_poll() override { queue_request(Request::kReadAll); }
+
+  // An outstation defers each read until its unsolicited response is confirmed, and ignores a surplus confirmation.
+  void repeat_confirmation() override {
+    if (!unsolicited_confirmation_.empty()) link_.send_fragment(std::exchange(unsolicited_confirmation_, {}));
+  }
+
   [[nodiscard]] bool can_probe_overtake_events() const override { return false; }
   [[nodiscard]] bool has_overflow() const override { return (indications_ & kEventBufferOverflow) != 0; }
 
@@ -90,7 +96,9 @@ class Session final : public outstation::Session {
     }
     if ((control & kNeedsConfirmation) != 0) {
       const std::uint8_t reply = kFirstFragment | kFinalFragment | (control & (kUnsolicited | kSequenceMask));
-      link_.send_fragment(encode_little_endian(reply, kConfirmFunction));
+      const std::string confirmation = encode_little_endian(reply, kConfirmFunction);
+      link_.send_fragment(confirmation);
+      if (is_unsolicited) unsolicited_confirmation_ = confirmation;
     }
     if (is_unsolicited) return;
     listener_.handle_response_part();
@@ -119,6 +127,7 @@ class Session final : public outstation::Session {
     const Request request = requests_.front();
     const bool is_read = request == Request::kReadEvents || request == Request::kReadAll;
     if (is_read && (indications & kUnknownFunction) != 0) throw InputError("the outstation refuses to be read");
+    if (is_read) unsolicited_confirmation_.clear();
     requests_.pop_front();
     if (std::exchange(needs_restart_requests_, false)) {
       requests_.insert(requests_.end(), {Request::kClearRestart, Request::kEnableUnsolicited});
@@ -138,6 +147,7 @@ class Session final : public outstation::Session {
   bool needs_restart_requests_ = false;  // they wait for a complete response, so that its confirmation comes first
   std::uint16_t indications_ = 0;
   std::string last_unsolicited_;
+  std::string unsolicited_confirmation_;  // until a read has been answered, or it has been repeated
 };
 
 }  // namespace

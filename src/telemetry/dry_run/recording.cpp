@@ -11,16 +11,32 @@ namespace gridse::telemetry {
 namespace {
 
 constexpr Milliseconds kConnectTimeout{6000};
+// Of a source that has answered. An outstation's first poll can be slow, or need a second connection.
+constexpr Milliseconds kDeliveryTimeout{30'000};
 constexpr Milliseconds kConnectPollInterval{20};
 constexpr std::size_t kUnmappedAddressLimit = 1'000'000;
 
-bool are_sources_connected(Pipeline& pipeline) {
-  const auto result = std::make_shared<std::promise<bool>>();
-  std::future<bool> future = result->get_future();
-  pipeline.post_task([result](Collector& collector, std::int64_t /*time_ms*/) {
-    result->set_value(std::ranges::all_of(collector.get_statuses(), &SourceStatus::is_delivering));
-  });
-  return future.get();
+// Returns how long the sources may take in all, given their present states.
+Milliseconds get_start_timeout(const std::vector<SourceStatus>& statuses) {
+  Milliseconds timeout{0};
+  for (const SourceStatus& status : statuses) {
+    if (status.is_delivering()) continue;
+    const bool has_answered = status.is_connected() || status.get_counters().contains("polls");
+    timeout = std::max(timeout, has_answered ? kDeliveryTimeout : kConnectTimeout);
+  }
+  return timeout;
+}
+
+void wait_for_sources(Pipeline& pipeline) {
+  for (Milliseconds elapsed{0};; elapsed += kConnectPollInterval) {
+    const auto timeout = std::make_shared<std::promise<Milliseconds>>();
+    std::future<Milliseconds> future = timeout->get_future();
+    pipeline.post_task([timeout](Collector& collector, std::int64_t /*time_ms*/) {
+      timeout->set_value(get_start_timeout(collector.get_statuses()));
+    });
+    if (elapsed >= future.get()) return;
+    std::this_thread::sleep_for(kConnectPollInterval);
+  }
 }
 
 // `groups` are in the order of their arrival.
@@ -69,10 +85,7 @@ Recording record_sources(const std::shared_ptr<TelemetryModel>& model, Timing ti
                      "check",
                      {on_frame, on_reports, nullptr, {on_unmapped_sample, on_value, on_error}}});
   pipeline->connect_sources();
-  for (Milliseconds elapsed{0}; elapsed < kConnectTimeout && !are_sources_connected(*pipeline);
-       elapsed += kConnectPollInterval) {
-    std::this_thread::sleep_for(kConnectPollInterval);
-  }
+  wait_for_sources(*pipeline);
   const std::int64_t first_id = timing.get_next_snapshot_id(get_wall_time_ms() + timing.wait.count());
   const std::int64_t last_id = first_id + (snapshot_count - 1) * timing.period.count();
   std::this_thread::sleep_for(Milliseconds(last_id - get_wall_time_ms()) + 2 * timing.wait);

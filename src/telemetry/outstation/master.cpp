@@ -11,6 +11,8 @@ namespace {
 constexpr Milliseconds kProbeInterval{50};
 // After an answer, so that a backlog has the time to show.
 constexpr Milliseconds kMinProbePause{20};
+// Beyond two round trips, so that the outstation has finished sending and can read the repeated confirmation.
+constexpr Milliseconds kConfirmationRetryDelay{100};
 // A point that no poll includes may be sent cyclically.
 constexpr Milliseconds kMaxUnpolledAge{60'000};
 // A smaller step back, as in the estimate of the cluster's time under load, only delays the next probe.
@@ -91,6 +93,11 @@ std::int64_t Master::supervise_requests() {
   if (probe_) {
     check_timeout(probe_->activity_time_ms, "a probe");
     if (is_overdue(probe_->activity_time_ms, options_.timeout / kStallsPerTimeout)) status_.set_stalled(true);
+  }
+  for (const std::optional<Request>& request : {probe_, poll_}) {
+    if (request && is_overdue(request->activity_time_ms, 2 * queue_->get_round_trip() + kConfirmationRetryDelay)) {
+      session_->repeat_confirmation();
+    }
   }
   return check_time_ms;
 }

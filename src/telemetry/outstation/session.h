@@ -42,6 +42,8 @@ class Session {
   virtual void send_probe() = 0;
   // Requests all present values.
   virtual void send_poll() = 0;
+  // A request is overdue, which a lost confirmation can cause. A confirmation is repeated at most once.
+  virtual void repeat_confirmation() {}
   // If so, an answer without a backlog covers only the events up to the previous probe.
   [[nodiscard]] virtual bool can_probe_overtake_events() const = 0;
   // Whether the outstation's last response states that it is losing events.

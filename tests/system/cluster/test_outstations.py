@@ -244,6 +244,28 @@ def test_dry_run_lists_the_points_as_tshark_decodes_them(site, protocol, run_gri
     assert "8 points, 0 silent" in run_gridse(*arguments, site.write_files(site.rows), check=False).stdout
 
 
+@pytest.mark.parametrize("protocol", ["dnp3"])
+def test_lost_confirmation_is_repeated(site, run_gridse):
+    site.outstation.start_process()
+    # The master's second frame, which confirms the first unsolicited response. Reads wait for it for 5 s.
+    site.link.packet_to_drop = bytes.fromhex("056408c40a000100fc42 c1d000a350")
+    arguments = ("points", "check", site.network_file, "--period-ms", 200, "--telemetry")
+    output = run_gridse(*arguments, site.write_files(site.rows, "timeout_ms = 4500"), check=False).stdout
+    assert site.link.packet_to_drop is None
+    assert "8 points, 0 silent" in output
+    assert "connection_failures" not in output
+
+
+@pytest.mark.parametrize("protocol", ["iec104"])
+def test_dry_run_waits_for_a_late_first_poll(site, run_gridse):
+    site.outstation.start_process()
+    site.link.packet_to_drop = bytes.fromhex("680e 00000000 6401 0600 2f00 000000 14")  # the first interrogation
+    arguments = ("points", "check", site.network_file, "--period-ms", 200, "--telemetry")
+    output = run_gridse(*arguments, site.write_files(site.rows, "timeout_ms = 8000"), check=False).stdout
+    assert "no answer to a poll" in output
+    assert "8 points, 0 silent" in output
+
+
 def test_tls_needs_the_authority_and_a_certificate(site, run_gridse, tmp_path):
     def create_certificate(name, *options):
         command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={name}", *options]

@@ -61,6 +61,24 @@ def test_state_that_is_dropped_between_two_probes_is_fetched_again(telemetry_sit
     site.wait_for_statuses([0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K300: an old retained state refutes an unretained one")
+def test_unretained_state_without_a_time_stays_known(telemetry_site, broker):
+    site = telemetry_site
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
+    link = site.insert_link(1)
+    site.wait_for_state("meters/bay#s", is_known=True)
+    broker.publish_json("bay", {"s": "open"})
+    site.wait_for_statuses([0])
+    link.chunks = []
+
+    def count_retained_messages():
+        return b"".join(data for _, data in list(link.chunks)).count(b"\x00\x03bay{")
+
+    wait_until(lambda: count_retained_messages() >= 2, "the retained state has been requested twice")
+    assert "meters/bay#s" not in site.read_source(1)["missing_points"]
+
+
 def test_burst_and_fetch_over_a_slow_link_are_no_gap(telemetry_site, broker):
     site = telemetry_site
     loads = [site.add_load(site.nodes[1]) for _ in range(1200)]

@@ -291,9 +291,21 @@ TEST_F(TelemetrySwitchTest, EstimateIsSuspectWhileAReportContradictsTheLogButNot
   EXPECT_EQ(read_suspect_reason(), nullptr);
   report_state("closed", Duration(-60'000));
   simulation.run_for(kPeriod);
-  EXPECT_EQ(read_suspect_reason(), "switch_state");
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(read_suspect_reason(), "switch_state") << index;
   enter_status(0);
   EXPECT_EQ(read_suspect_reason(), nullptr);
+}
+
+// The gateways bind their point maps to the new model in turn, and meanwhile have different IDs for the breaker.
+TEST_F(TelemetrySwitchTest, UnknownBreakerMakesEachEstimateSuspectAcrossARenumbering) {
+  model["gridse"]["names"] = {{std::to_string(kBreaker), "bay"}};
+  start_with_breaker();
+  for (const Id id : {60, 61}) {
+    model["data"]["line"][1]["id"] = id;
+    model["gridse"]["names"] = {{std::to_string(id), "bay"}};
+    EXPECT_EQ(post_json("/v1/models", model).status, 200);
+    for (int index = 0; index < 7; ++index) EXPECT_EQ(read_suspect_reason(), "switch_state") << id << " " << index;
+  }
 }
 
 TEST_F(TelemetrySwitchTest, HealthyBreakerMakesNoEstimateSuspect) {

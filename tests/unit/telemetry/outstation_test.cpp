@@ -148,7 +148,7 @@ class OutstationTest : public testing::Test {
         outstation_.events.pop_front();
       }
       if (round_trip_ms_ > 0 && !outstation_.output.empty()) {
-        responses_.emplace_back(time_ms_ + round_trip_ms_ / 2, std::exchange(outstation_.output, {}));
+        responses_.emplace_back(time_ms_ + round_trip_ms_ / 2 - asymmetry_ms_, std::exchange(outstation_.output, {}));
       }
     }
   }
@@ -181,6 +181,7 @@ class OutstationTest : public testing::Test {
   TimeSource time_source_ = TimeSource::kPerMessage;
   SimulatedOutstation outstation_;
   int round_trip_ms_ = 0;
+  int asymmetry_ms_ = 0;  // added to the delay of the requests, and subtracted from that of the responses
   bool is_reachable_ = true;
   bool is_link_stalled_ = false;
   std::array<OutstationGateway, 2> gateways_;
@@ -235,7 +236,7 @@ class OutstationTest : public testing::Test {
       if (round_trip_ms_ == 0) {
         outstation_.handle_frame(frame);
       } else {
-        requests_.emplace_back(time_ms_ + round_trip_ms_ / 2, frame);
+        requests_.emplace_back(time_ms_ + round_trip_ms_ / 2 + asymmetry_ms_, frame);
       }
     };
     Collector* collector = &*gateway.collector;
@@ -503,6 +504,18 @@ TEST_F(OutstationTest, DISABLED_ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHo
   set_value_at(5900, kBreakerAddress, 0);
   set_value_at(6350, kVoltageAddress, 90);
   EXPECT_NE(read_frame(6000).first, 90);
+}
+
+// K301. The master takes half of the round trip off the arrival.
+TEST_F(OutstationTest, DISABLED_LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag) {
+  round_trip_ms_ = 600;
+  asymmetry_ms_ = 290;
+  start_gateways();
+  advance_time(5000);
+  suspect_snapshots_.clear();
+  set_value_at(8300, kBreakerAddress, 0);
+  advance_time(11'000);
+  EXPECT_TRUE(switchings_.at(0).second > 8000 || suspect_snapshots_.contains(8000));
 }
 
 // Half of the seeds have faults. The logged state of a snapshot is that of its estimate, unless too_late_for names it.
