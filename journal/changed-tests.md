@@ -222,3 +222,18 @@ An independent tester read the three tests that cc8542eb changed, and compared t
 | `test_backfeed_of_a_reported_open_conductor_is_exact_and_not_suspect` | The old test was wrong: it required `deenergized` at 0.224 pu, and a suspect zone for correct states and readings. The new one is **stricter**, since its limit on the error now includes that conductor |
 | `test_reported_opening_of_one_regulator_misleads_nobody` | The old test was wrong: the conductors have 0.468 and 0.512 pu. The new one named no phase, and under `open_cb` another phase is `magnitude_only` anyway. Its zone is suspect, so no value was checked. **Tightened** to the open phase's status and magnitude |
 | `test_switching_transfers_and_deenergizes_phases` | The old test was wrong: the conductor has 0.598 pu. The new status is as exact, and the spare lateral still checks `deenergized`. Its zones are suspect, so the new value was unchecked. **Tightened** to the true magnitude |
+
+## Aggregates' settings, dropped commits and checkpoint format 2
+
+A second reader, who wrote none of them, read the changed tests of 5ab3b1db, ddcd3cee and bf4a074c.
+
+| Change | Verdict |
+|---|---|
+| `EstimatesExpireOnlyAfterTheirAggregatesAreSaved` read the gateways' reports instead of `/v1/status` | Was **weaker**: no test showed that the error reaches the status. **Restored**, as a problem |
+| `LostBlockIsReportedAndOmittedOnceItsLossIsAccepted`, in place of a tester's script that accepted only the estimates' ranges | The replacement is justified, as a block has a range of its own. It was **weaker**: it read no status, counted the remaining alarms, and needed a failed read. **Tightened** to the status before and after the acceptance, the exact IDs, a restart and a stopped store. The script passes on real processes once it accepts both kinds of range |
+| The roles' tests of retention and switching storms write a cursor | As strict: they had relied on the absent cursor, which was the bug and has its own test |
+| A full `MemoryBlobDisk` accepts the aggregates' blobs | As strict for all others. Its reserve is unlimited, so it does not show the real disk's limit of one half |
+| The compliance test has rows of 1 ms, and `interrupted_ms` | As strict: the same numbers |
+| `PeerUrlsTest` looks at one member's URL instead of all | Narrower in that check. The quorum and the join over TLS still need the others |
+| `MergeKeepsTheNewestPositionsAndSettles` marks the earlier positions as checked | Justified: unchecked ones now follow another rule, which has a stricter test |
+| The newer checkpoint has the checkpoint's format plus one; `unlink` instead of `os.remove` | As strict |

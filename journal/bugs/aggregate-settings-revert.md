@@ -27,3 +27,10 @@ Cost: about 3 bytes per interval and bucket, one etcd key, and a confirmation fo
 
 Tests: `AnotherIntervalChangesNoRowAndCountsEachEstimateOnce`, `OutdatedFileNeitherShortensTheRetentionNorLengthensTheInterval`, `test_site_files_do_not_undo_the_aggregate_settings`,
 `test_repeated_options_do_not_undo_edited_aggregate_settings` and `test_rows_of_release_0_4_0_keep_their_length_under_another_interval`.
+
+## A shorter retention together with the upgrade
+
+A second tester lost all 1,600 rows that 0.4.0 had saved under `forever` and not yet merged, because its state has no expiry for them. That expiry now follows from the last merged block.
+If the newest page has none, as in the first 144 intervals, the former retention is unknown and that one block is kept for ever, which costs 85 MB at 40,000 buses.
+
+Tests: `ShorteningAtTheUpgradeSparesTheEarlierIntervals` and `IntervalsOfRelease040KeepTheRetentionOfTheLastMergedBlock`.

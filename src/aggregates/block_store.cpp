@@ -42,6 +42,53 @@ std::vector<BlobReference> select_buckets(const AggregateIndex& index, const std
   return references;
 }
 
+// A content is empty only if most of its stores have reported it absent. A timeout shows no loss, so the read fails.
+Future<BlobContents> read_unless_absent(protocol::Reader& reader, const std::vector<BlobReference>& references) {
+  if (references.empty()) return Future(BlobContents());
+  const protocol::Duration deadline = reader.environment.get_monotonic_time() + protocol::kBackgroundTransferTimeout;
+  const Future<BlobContents> result;
+  reader.blobs.get_blobs(
+      references, protocol::kBackgroundTransferTimeout,
+      [result](BlobContents contents) { result.set_result(std::move(contents)); },
+      protocol::ReadPurpose::kRecomputable);
+  return result.then([&reader, references, deadline](const BlobContents& contents) {
+    if (reader.environment.get_monotonic_time() >= deadline) {
+      for (std::size_t index = 0; index < contents.size(); ++index) require_content(contents, index, references[index]);
+    }
+    return contents;
+  });
+}
+
+// Transfers only the blobs that a check without contents has not found.
+Future<std::vector<BlobReference>> remove_absent_blobs(protocol::Reader& reader,
+                                                       const std::vector<BlobReference>& references) {
+  if (references.empty()) return Future(references);
+  const Future<BlobContents> checks;
+  reader.blobs.check_blobs(references, protocol::kBackgroundTransferTimeout,
+                           [checks](BlobContents contents) { checks.set_result(std::move(contents)); });
+  return checks.then([&reader, references](const BlobContents& checked) {
+    std::vector<BlobReference> present;
+    std::vector<BlobReference> unconfirmed;
+    for (std::size_t index = 0; index < checked.size(); ++index) {
+      (checked[index] ? present : unconfirmed).push_back(references[index]);
+    }
+    return read_unless_absent(reader, unconfirmed).then([present, unconfirmed](const BlobContents& contents) mutable {
+      for (std::size_t index = 0; index < contents.size(); ++index) {
+        if (contents[index]) present.push_back(unconfirmed[index]);
+      }
+      return present;
+    });
+  });
+}
+
+Future<std::vector<BlobReference>> list_present_buckets(protocol::Reader& reader, const AggregateBlock& block,
+                                                        const std::set<Index>& buckets) {
+  return read_unless_absent(reader, {block.index()}).then([&reader, buckets](const BlobContents& index) {
+    if (!index[0]) return Future(std::vector<BlobReference>());
+    return remove_absent_blobs(reader, select_buckets(protocol::decode_record<AggregateIndex>(*index[0]), buckets));
+  });
+}
+
 }  // namespace
 
 std::string_view require_content(const BlobContents& contents, std::size_t index, const BlobReference& reference) {
@@ -181,11 +228,15 @@ Future<Blocks> BlockStore::list_blocks(const AggregatePage& page, const RowFilte
       (!page.blocks().empty() && page.blocks(0).last_start_ms() < filter.first_start_ms)) {
     return Future(std::move(blocks));
   }
-  const auto decode_page = [reference = page.earlier_page(), accepted_losses](const BlobContents& contents) {
-    if (!contents[0] && find_loss(accepted_losses, 0, 0) != nullptr) return AggregatePage();
+  const auto decode_page = [reference = page.earlier_page()](const BlobContents& contents) {
     return protocol::decode_record<AggregatePage>(require_content(contents, 0, reference));
   };
-  return read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, {page.earlier_page()}, decode_page)
+  const auto decode_present_page = [decode_page](const BlobContents& contents) {
+    return contents[0] ? decode_page(contents) : AggregatePage();
+  };
+  return (find_loss(accepted_losses, 0, 0) == nullptr
+              ? read_and_decode_blobs(reader_.blobs, reader_.bulk_tasks, {page.earlier_page()}, decode_page)
+              : read_unless_absent(reader_, {page.earlier_page()}).then(decode_present_page))
       .then([=, this](const AggregatePage& earlier) { return list_blocks(earlier, filter, accepted_losses, blocks); });
 }
 
@@ -230,21 +281,19 @@ Future<BlockStore::BlockCheck> BlockStore::check_block(const AggregateBlock& blo
 Future<BlockStore::References> BlockStore::list_buckets(const Blocks& blocks, const std::set<Index>& buckets,
                                                         const Losses& accepted_losses) {
   Blocks required_blocks;
-  std::vector<Future<BlockCheck>> checks;
+  std::vector<Future<std::vector<BlobReference>>> checks;
   for (const AggregateBlock& block : blocks) {
     if (find_loss(accepted_losses, block.first_start_ms(), block.last_start_ms()) == nullptr) {
       required_blocks.push_back(block);
     } else {
-      checks.push_back(check_block(block, buckets));
+      checks.push_back(list_present_buckets(reader_, block, buckets));
     }
   }
   return list_all_buckets(required_blocks, buckets).then([checks](const References& required) {
-    return join_futures(checks).then([required](const std::vector<BlockCheck>& results) {
+    return join_futures(checks).then([required](const std::vector<std::vector<BlobReference>>& results) {
       if (results.empty()) return required;
       const auto references = std::make_shared<std::vector<BlobReference>>(*required);
-      for (const BlockCheck& check : results) {
-        std::ranges::copy(check.readable_buckets, std::back_inserter(*references));
-      }
+      std::ranges::copy(results | std::views::join, std::back_inserter(*references));
       return References(references);
     });
   });

@@ -24,6 +24,14 @@ std::int64_t infer_interval_ms(const protocol::AggregateState& state) {
   return interval_ms <= protocol::Duration(std::chrono::days(1)).count() ? interval_ms : 0;
 }
 
+// The retention may have changed likewise. The last merged block shows the former one, which otherwise counts as for
+// ever.
+protocol::SnapshotId infer_merged_expiry_id(const protocol::AggregateState& state) {
+  if (state.merged().blocks().empty()) return compute_expiry_id({}, state.merge_time_ms());
+  const AggregateBlock& block = *state.merged().blocks().rbegin();
+  return block.index().snapshot_id() + (state.intervals(0).first_start_ms() - block.first_start_ms());
+}
+
 }  // namespace
 
 protocol::AggregateState decode_state(std::string_view bytes, const protocol::AggregateSettings& settings) {
@@ -32,6 +40,7 @@ protocol::AggregateState decode_state(std::string_view bytes, const protocol::Ag
     const std::int64_t interval_ms = infer_interval_ms(state);
     state.set_legacy_interval_ms(interval_ms > 0 ? interval_ms : settings.interval_ms());
     state.set_legacy_end_ms(state.complete_time_ms() + (state.has_partial_interval() ? 1 : 0));
+    if (!state.intervals().empty()) state.set_merged_expiry_id(infer_merged_expiry_id(state));
   }
   return state;
 }

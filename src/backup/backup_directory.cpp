@@ -46,9 +46,8 @@ void check_checkpoint_files(const fs::path& directory) {
   }
 }
 
-template <typename Record>
-void save_record(const fs::path& path, const Record& record) {
-  write_file_atomically(path, storage::prepend_digest(protocol::encode_record(record)), kWriteOptions);
+void save_record(const fs::path& path, const std::string& record) {
+  write_file_atomically(path, storage::prepend_digest(record), kWriteOptions);
 }
 
 // The list of a corrupt file is not exhaustive, so the update reads the whole backup.
@@ -200,9 +199,11 @@ class BackupUpdate {
   }
 
  private:
+  // They keep the cluster's format_version, so that its release can restore the backup.
   void write_checkpoint_files(const Checkpoint& checkpoint) const {
-    save_record(directory_ / kCheckpointFileName, checkpoint);
-    save_record(directory_ / kCheckpointCopyFileName, checkpoint);
+    const std::string record = checkpoint.SerializeAsString();
+    save_record(directory_ / kCheckpointFileName, record);
+    save_record(directory_ / kCheckpointCopyFileName, record);
   }
 
   // The previous checkpoint stays complete from the new limit on, and keeps at least its latest estimate.
@@ -303,7 +304,7 @@ class BackupUpdate {
 
   void save_missing_blobs() const {
     if (!missing_.is_exhaustive() || !missing_.entries().empty()) {
-      save_record(directory_ / kMissingBlobsFileName, missing_);
+      save_record(directory_ / kMissingBlobsFileName, protocol::encode_record(missing_));
     } else {
       fs::remove(directory_ / kMissingBlobsFileName);
     }

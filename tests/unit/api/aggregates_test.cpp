@@ -1,6 +1,6 @@
 // Aggregates on a simulated cluster, against those computed from its estimates.
 
-#include "aggregates/rows.h"
+#include "aggregates/block_store.h"
 #include "aggregates/state.h"
 #include "cluster/record_codec.h"
 #include "cluster/retention.h"
@@ -100,6 +100,18 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
     return report.aggregation();
   }
 
+  protocol::AggregateState read_state() {
+    const auto& entries = simulation.get_key_value_store().get_entries();
+    return protocol::decode_record<protocol::AggregateState>(
+        entries.at(protocol::format_aggregate_key(protocol::kAggregateStatePrefix, 0)).value);
+  }
+
+  void lose_store_reads() {
+    lose_messages([](const std::string& /*receiver*/, const protocol::Envelope& message) {
+      return message.store().has_get_request();
+    });
+  }
+
   void restart_gateways() {
     for (const int gateway : {0, 1}) start_gateway(gateway);
     simulation.run_for(3 * cluster.period);
@@ -170,6 +182,7 @@ TEST_F(AggregatesTest, OtherGatewayTakesOver) {
 }
 
 TEST_F(AggregatesTest, EstimatesExpireOnlyAfterTheirAggregatesAreSaved) {
+  do_all_nodes_answer_pings = true;
   cluster.retention = 8s;
   start_with_interval(60s);
   publish_and_record(20);
@@ -188,7 +201,7 @@ TEST_F(AggregatesTest, EstimatesExpireOnlyAfterTheirAggregatesAreSaved) {
   });
   publish_and_record(40);
   EXPECT_GT(get_retained_time(), 60s);
-  EXPECT_THAT(read_report().errors(), testing::Contains(testing::HasSubstr("so no later estimate expires")));
+  EXPECT_THAT(get_json("/v1/status").at("problems").dump(), testing::HasSubstr("so no later estimate expires"));
   are_aggregates_lost = false;
   start_gateway(1);
   publish_and_record(50);
@@ -309,14 +322,32 @@ TEST_F(AggregatesTest, FirstShorteningNeedsNoConfirmationAndSparesTheEarlierInte
   EXPECT_THAT(read_intervals(), testing::IsSupersetOf(earlier_intervals));
 }
 
+TEST_F(AggregatesTest, ShorteningAtTheUpgradeSparesTheEarlierIntervals) {
+  cluster.retention = 10s;
+  start_with_interval(2s, {0});
+  publish_snapshots(5);
+  simulation.run_for(3 * cluster.period);
+  const auto earlier_intervals = read_intervals();
+  ASSERT_FALSE(earlier_intervals.empty());
+  // Release 0.4.0 wrote neither field.
+  protocol::AggregateState state = read_state();
+  state.clear_merged_expiry_id();
+  state.clear_legacy_interval_ms();
+  const protocol::PutOperation put{protocol::format_aggregate_key(protocol::kAggregateStatePrefix, 0),
+                                   protocol::encode_record(state)};
+  simulation.get_key_value_store().apply_transaction({.on_success = {put}});
+  cluster.aggregate_retention = 4s;
+  restart_gateways();
+  publish_snapshots(170);
+
+  EXPECT_THAT(read_intervals(), testing::IsSupersetOf(earlier_intervals));
+}
+
 TEST_F(AggregatesTest, UnreadableIntervalIsReportedUntilItsLossIsAccepted) {
   cluster.retention = 20s;
   start_with_interval(2s, {0});
   publish_snapshots(10);
-  const auto& entries = simulation.get_key_value_store().get_entries();
-  const auto state = protocol::decode_record<protocol::AggregateState>(
-      entries.at(protocol::format_aggregate_key(protocol::kAggregateStatePrefix, 0)).value);
-  const protocol::AggregateBlock& lost_block = state.intervals(3);
+  const protocol::AggregateBlock lost_block = read_state().intervals(3);
   for (const auto& [name, disk] : disks) disk->corrupt_blob(lost_block.index());
   publish_snapshots(170);
 
@@ -334,6 +365,25 @@ TEST_F(AggregatesTest, UnreadableIntervalIsReportedUntilItsLossIsAccepted) {
   EXPECT_EQ(read_intervals().size(), 199);
   EXPECT_FALSE(read_intervals().contains(lost_ms));
   EXPECT_THAT(read_report().errors(), testing::IsEmpty());
+}
+
+TEST_F(AggregatesTest, AcceptedLossOmitsNoIntervalWhoseStoresTimeOut) {
+  start_with_interval(2s, {0});
+  const SnapshotId last_id = publish_snapshots(10);
+  wait_for_aggregates();
+  const auto expected = read_intervals();
+  ASSERT_EQ(post_body(fmt::format("/v1/status/accepted-losses?from=0&to={}", last_id), "").status, 200);
+
+  lose_store_reads();
+  EXPECT_EQ(send_request({.target = "/v1/aggregates"}).status, 503);
+  // Includes the time of the merge, and a timeout for each of its parts.
+  simulation.run_for((aggregates::kIntervalsPerBlock * 2s) +
+                     (aggregates::kIntervalBucketCount * protocol::kBackgroundTransferTimeout));
+  lose_messages([](const auto&...) { return false; });
+  publish_snapshots(10);
+  wait_for_aggregates();
+
+  EXPECT_THAT(read_intervals(), testing::IsSupersetOf(expected));
 }
 
 TEST_F(AggregatesTest, FullStoresSaveAggregatesSoThatEstimatesExpire) {
@@ -398,6 +448,18 @@ TEST(AggregateStateTest, IntervalOfRelease040FollowsFromItsTimesWhateverTheSetti
   }
 }
 
+TEST(AggregateStateTest, IntervalsOfRelease040KeepTheRetentionOfTheLastMergedBlock) {
+  constexpr std::int64_t kDayMs = 86'400'000;
+  protocol::AggregateState state;
+  protocol::AggregateBlock& block = *state.mutable_merged()->add_blocks();
+  block.set_first_start_ms(100 * kDayMs);
+  block.mutable_index()->set_snapshot_id((101 + 30) * kDayMs);
+  state.add_intervals()->set_first_start_ms(103 * kDayMs);
+  state.set_merge_time_ms(104 * kDayMs);
+
+  EXPECT_EQ(aggregates::decode_state(protocol::encode_record(state), {}).merged_expiry_id(), (104 + 30) * kDayMs);
+}
+
 TEST_F(AggregatesTest, EarlierPagesAreRead) {
   start_with_interval(50ms, {0});
   for (int block = 0; block < 135; ++block) {
@@ -407,6 +469,16 @@ TEST_F(AggregatesTest, EarlierPagesAreRead) {
   wait_for_aggregates();
 
   expect_recorded_aggregates();
+
+  // After an accepted loss, a page is omitted if the stores lack it, but not if they time out.
+  ASSERT_EQ(post_body("/v1/status/accepted-losses?from=0&to=0", "").status, 200);
+  const std::string query = fmt::format("to={}", voltages_.begin()->first.first);
+  lose_store_reads();
+  EXPECT_EQ(send_request({.target = "/v1/aggregates?" + query}).status, 503);
+  lose_messages([](const auto&...) { return false; });
+  EXPECT_GT(count_rows(query), 0);
+  for (const auto& [name, disk] : disks) disk->corrupt_blob(read_state().merged().earlier_page());
+  EXPECT_EQ(count_rows(query), 0);
 }
 
 }  // namespace

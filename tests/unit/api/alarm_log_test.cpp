@@ -223,10 +223,7 @@ TEST_F(AlarmLogTest, BlocksOutlastTheEstimatesAndExpireWithTheAggregates) {
 }
 
 TEST_F(AlarmLogTest, LostBlockIsReportedAndOmittedOnceItsLossIsAccepted) {
-  Service* gateway = nullptr;
-  configure_service = [&gateway](Service& service, protocol::SimulatedNode& node) {
-    if (node.get_node_name() == "gateway-0") gateway = &service;
-  };
+  do_all_nodes_answer_pings = true;
   start_services(network.get_network());
   start_archiver();
   for (int block = 0; block < 2; ++block) {
@@ -244,17 +241,34 @@ TEST_F(AlarmLogTest, LostBlockIsReportedAndOmittedOnceItsLossIsAccepted) {
           .get_entries()
           .at(protocol::format_aggregate_key(protocol::kAlarmPagePrefix, 0))
           .value);
-  for (const auto& [name, disk] : disks) disk->corrupt_blob(page.blocks(0).index());
+  std::vector<std::int64_t> expected_ids = read_log_ids();
+  std::erase_if(expected_ids, [](std::int64_t id) { return id <= kAlarmsPerBlock; });
+  ASSERT_EQ(expected_ids.size(), kAlarmsPerBlock);
+  const protocol::AggregateBlock& lost_block = page.blocks(0);
+  for (const auto& [name, disk] : disks) disk->corrupt_blob(lost_block.index());
+  const auto expect_report = [&](bool is_accepted) {
+    const Json status = get_json("/v1/status");
+    EXPECT_EQ(status.at("unreadable_aggregates"), Json::array({{{"first_snapshot_id", lost_block.first_start_ms()},
+                                                                {"last_snapshot_id", lost_block.last_start_ms()},
+                                                                {"accepted", is_accepted}}}));
+    EXPECT_EQ(status.at("problems").dump().find("logged alarms") == std::string::npos, is_accepted);
+  };
   EXPECT_EQ(send_request({.target = "/v1/alarms/log"}).status, 503);
   simulation.run_for(30s);
+  expect_report(/*is_accepted=*/false);
 
-  protocol::NodeReport report;
-  gateway->fill_report(report);
-  ASSERT_EQ(report.aggregation().unreadable_ranges_size(), 1);
-  const protocol::SnapshotRange& range = report.aggregation().unreadable_ranges(0);
+  // A starting gateway finds the loss without a failed read.
+  for (const int gateway : {0, 1}) start_gateway(gateway);
+  simulation.run_for(30s);
+  expect_report(/*is_accepted=*/false);
+
   post_body(
-      fmt::format("/v1/status/accepted-losses?from={}&to={}", range.first_snapshot_id(), range.last_snapshot_id()), "");
-  EXPECT_EQ(read_log_ids().size(), kAlarmsPerBlock);
+      fmt::format("/v1/status/accepted-losses?from={}&to={}", lost_block.first_start_ms(), lost_block.last_start_ms()),
+      "");
+  expect_report(/*is_accepted=*/true);
+  EXPECT_EQ(read_log_ids(), expected_ids);
+  simulation.get_node("store-0").kill();
+  EXPECT_EQ(read_log_ids(), expected_ids);
 }
 
 // Its backup command reads format 1, and would not copy the log's blocks.

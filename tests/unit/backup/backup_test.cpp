@@ -65,6 +65,7 @@ class FakeSource final : public BackupSource {
 
   Checkpoint read_checkpoint(const std::optional<protocol::CommitEntry>& /*base*/) override {
     Checkpoint checkpoint = archives_;
+    checkpoint.set_format_version(checkpoint_format_version);
     protocol::TopologyRecord topology;
     protocol::Model model;
     model.set_network_digest(compute_digest(""));
@@ -86,6 +87,7 @@ class FakeSource final : public BackupSource {
   }
 
   protocol::MemoryBlobDisk disk;
+  std::uint32_t checkpoint_format_version = protocol::kFormatVersionOf<Checkpoint>;
   std::function<void(int read_index)> before_read = [](int) {};
   std::function<bool(const BlobReference&)> is_unavailable = [](const BlobReference&) { return false; };
   int read_count = 0;
@@ -357,6 +359,18 @@ TEST_F(BackupTest, RefusesACorruptOrNewerCheckpoint) {
   for (const auto& [suffix, expected] : {std::pair{"", "format_version"}, {"x", "digest"}}) {
     write_file_atomically(directory_.get_path() / "checkpoint", compute_digest(record) + record + suffix);
     EXPECT_THAT([this] { update_backup(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(expected)));
+  }
+}
+
+// Release 0.4.0 must be able to restore the backup of its own cluster, whichever command has made it.
+TEST_F(BackupTest, CheckpointKeepsTheFormatVersionOfItsCluster) {
+  for (const std::uint32_t format_version : {1U, protocol::kFormatVersionOf<Checkpoint>}) {
+    source_.checkpoint_format_version = format_version;
+    update_backup();
+    for (const char* name : {"checkpoint", "checkpoint.copy"}) {
+      const std::string record = read_file(directory_.get_path() / name).substr(compute_digest("").size());
+      EXPECT_EQ(protocol::decode_record<Checkpoint>(record).format_version(), format_version);
+    }
   }
 }
 
