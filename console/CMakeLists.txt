@@ -5,10 +5,14 @@ find_program(NPM_EXECUTABLE npm REQUIRED)
 set(installed_packages ${CMAKE_CURRENT_SOURCE_DIR}/node_modules/.package-lock.json)
 add_custom_command(
   OUTPUT ${installed_packages}
-  COMMAND ${NPM_EXECUTABLE} ci --include=dev --prefer-offline --loglevel=error
+  # Each build directory runs this once, and a second installation would remove the packages under another's bundler.
+  COMMAND flock package-lock.json sh -c
+          "test node_modules/.package-lock.json -nt package-lock.json || \"$0\" ci --include=dev --prefer-offline --loglevel=error"
+          ${NPM_EXECUTABLE}
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
   DEPENDS package-lock.json
-  COMMENT "Installing the console's npm packages")
+  COMMENT "Installing the console's npm packages"
+  VERBATIM)
 add_custom_target(console_packages DEPENDS ${installed_packages})
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/*)

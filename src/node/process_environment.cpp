@@ -24,6 +24,8 @@ constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 // Leaves threads for the downward pass while the upward passes are at their limit.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;
 constexpr std::size_t kDiskThreadCount = 4;
+// Clients can give a gateway's event loop a long backlog.
+constexpr int kGatewayEtcdTimeoutStepCount = 20;
 // etcd goes before the other roles, and those before a worker's compute threads. A worker that computed while slices
 // waited in its sockets would run its passes in the order of arrival instead of by priority.
 constexpr int kRoleNicenessIncrement = 5;
@@ -55,6 +57,9 @@ storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const 
   storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
                                      .tls = tls,
                                      .transit_duration = protocol::compute_commit_duration(config.get_round_trip())};
+  if (node.role == NodeRole::kGateway) {
+    options.timeout_step_count = kGatewayEtcdTimeoutStepCount;
+  }
   const auto is_numerous = [](const NodeConfig& other) {
     return other.role == NodeRole::kGateway || other.role == NodeRole::kArea;
   };

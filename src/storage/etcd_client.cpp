@@ -17,7 +17,6 @@ namespace {
 
 // Per call and Raft term. One of two members is healthy, and each further attempt would cost etcd a TLS handshake.
 constexpr std::size_t kPendingAttemptLimit = 2;
-constexpr int kTimeoutStepCount = 20;
 
 // Every member refuses such a transaction, whatever its state.
 bool is_permanent_error(std::string_view error) {
@@ -43,7 +42,7 @@ class EtcdClient::Implementation {
     Call& call = calls_.try_emplace(id, loop_).first->second;
     call.request = encode_transaction(transaction);
     call.callback = std::move(callback);
-    wait_for_timeout(id, kTimeoutStepCount);
+    wait_for_timeout(id, options_.timeout_step_count);
     if (is_available_) {
       call.hedge_timer.start(options_.hedge_delay + options_.transit_duration, [this, id] { start_hedging(id); });
       send_attempt(id, leader_index_.value_or(last_answering_index_));
@@ -77,14 +76,13 @@ class EtcdClient::Implementation {
     std::multiset<std::chrono::steady_clock::time_point> attempt_times;  // of the unanswered ones
   };
 
-  // A backlog of the event loop delays an exchange with etcd, and these steps with it, so it causes no timeout.
   void wait_for_timeout(CallId id, int remaining_step_count) {
     if (remaining_step_count == 0) {
       finish_call(id, std::nullopt);
     } else {
-      calls_.at(id).timeout_timer.start(options_.timeout / kTimeoutStepCount, [this, id, remaining_step_count] {
-        wait_for_timeout(id, remaining_step_count - 1);
-      });
+      calls_.at(id).timeout_timer.start(
+          options_.timeout / options_.timeout_step_count,
+          [this, id, remaining_step_count] { wait_for_timeout(id, remaining_step_count - 1); });
     }
   }
 

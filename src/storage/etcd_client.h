@@ -29,6 +29,9 @@ struct EtcdClientOptions {
   // How long a request keeps its connection, if that is longer than `timeout`. A member gets no further transaction
   // while one is older than `timeout`, so that an overloaded member is not sent ever more TLS handshakes.
   net::Duration connection_timeout{0};
+  // `timeout` runs as so many consecutive timers. A backlog of the event loop delays them as it delays the exchange
+  // with etcd, so with many it causes no timeout. An attempt whose connection has timed out meanwhile is repeated.
+  int timeout_step_count = 1;
 };
 
 class EtcdClient {

@@ -17,10 +17,6 @@ SNAPSHOTS_BEFORE_EVENT = 4
 SNAPSHOTS_AFTER_EVENT = 8
 
 
-def mark_known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 class FeederPair(NetworkBuilder):
     """Has a voltage sensor at each busbar, and an open tie between the ends of the feeders.
 
@@ -172,7 +168,7 @@ def test_head_sensor_gets_no_good_transformer_sensor_rejected(case, gain):
     assert all(estimate.rejected_sensor_ids <= {grid.flow_sensors[grid.head]} for estimate in estimates)
 
 
-@pytest.mark.parametrize("gain", [1, pytest.param(2, marks=mark_known_issue("voltages do not prevent a widening"))])
+@pytest.mark.parametrize("gain", [1, 2])
 def test_head_sensor_shows_no_false_overload_against_good_voltage_sensors(case, gain):
     grid = FeederPair(4e6, 12, voltage_indices=(9, 19, 29, 39))
 

@@ -19,7 +19,9 @@ void ModelUpgrader::advance_upgrader() {
                                         ? context_.view.find_topology_record(context_.view.get_decided_snapshot_id() +
                                                                              context_.cluster.period.count())
                                         : nullptr;
-    is_upgrading_ &= current == nullptr || current->compiler_version() != kCompilerVersion;
+    // After a long stop, no snapshot is decided until a frame confirms the time, and only a ready gateway gets one.
+    is_upgrading_ &=
+        context_.is_time_confirmed() && (current == nullptr || current->compiler_version() != kCompilerVersion);
     return;
   }
   is_upgrading_ = true;

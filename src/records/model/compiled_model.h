@@ -11,7 +11,7 @@
 namespace gridse::protocol {
 
 // Increase it whenever a network file compiles to other plans, so that clusters compile their stored model again.
-inline constexpr std::uint32_t kCompilerVersion = 3;
+inline constexpr std::uint32_t kCompilerVersion = 4;
 
 // The peak memory of parsing, compiling or planning a network, in multiples of the size of its file.
 inline constexpr double kNetworkMemoryFactor = 8;

@@ -48,7 +48,6 @@ def test_model_of_the_second_release_is_compiled_again(gridse_binary, tmp_path):
         assert cluster.exchange_json("GET", "/v1/models")["models"] == models
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: an upgrade keeps the plans of 0.4.0")
 def test_per_phase_model_of_the_fourth_release_is_compiled_again(gridse_binary, tmp_path):
     """Its stored plans mark no backfed conductor."""
     with tarfile.open(FIXTURE_DIRECTORY / "phases/0.4.0.tar.xz") as archive:

@@ -99,7 +99,8 @@ TEST_F(EtcdClientTest, BacklogOfTheCallersOwnLoopIsNoTimeout) {
   get_status_ = [] { return format_follower_status(2); };
   refusal_ = {200, {}, net::share_bytes(R"({"header": {"revision": "7"}, "succeeded": true})")};
   EtcdClient client(loop_, {.urls = {fmt::format("http://127.0.0.1:{}", server_.get_port())},
-                            .connection_timeout = std::chrono::minutes(1)});
+                            .connection_timeout = std::chrono::minutes(1),
+                            .timeout_step_count = 20});
   bool has_result = false;
   client.run_transaction({.on_success = {protocol::PutOperation{"key", "value"}}}, [&](const auto& result) {
     has_result = result.has_value();
