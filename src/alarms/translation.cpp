@@ -1,5 +1,7 @@
 #include "alarms/translation.h"
 
+#include <limits>
+
 #include "calibration/translation.h"
 
 namespace gridse::alarms {
@@ -15,9 +17,16 @@ std::multimap<Id, int> sort_translated_ids(const google::protobuf::RepeatedField
   return indices;
 }
 
+// A feeder whose element has no successor gives up its ID if a renumbered element, which may have a feeder too, takes
+// it.
+Id translate_feeder_id(Id id, const grid::ElementMapping& mapping) {
+  const bool is_taken = !mapping.has_declared_feeders() && !mapping.find_successor(id) && mapping.find_predecessor(id);
+  return is_taken ? std::numeric_limits<Id>::max() : mapping.map_feeder_id(id);
+}
+
 void translate_alarm(const grid::ElementMapping& mapping, Alarm& alarm) {
   const Alarm source = alarm;
-  alarm.set_feeder_id(mapping.map_feeder_id(source.feeder_id()));
+  alarm.set_feeder_id(translate_feeder_id(source.feeder_id(), mapping));
   alarm.set_element_id(mapping.find_successor_id(source.element_id()).value_or(source.element_id()));
   if (source.has_lone_sensor_id()) {
     alarm.set_lone_sensor_id(calibration::translate_or_retire_id(source.lone_sensor_id(), mapping));
@@ -56,7 +65,14 @@ Future<bool> translate_states_of(protocol::Reader& reader, protocol::TopologyVer
 }  // namespace
 
 void translate_open_alarms(const grid::ElementMapping& mapping, AlarmState& state) {
-  std::ranges::for_each(*state.mutable_open_alarms(), std::bind_front(translate_alarm, std::cref(mapping)));
+  // The evaluation tracks only one alarm per feeder and kind.
+  std::set<std::pair<Id, Kind>> keys;
+  for (Alarm& alarm : *state.mutable_open_alarms()) {
+    translate_alarm(mapping, alarm);
+    while (!keys.emplace(alarm.feeder_id(), alarm.kind()).second) {
+      alarm.set_feeder_id(alarm.feeder_id() - 1);
+    }
+  }
 }
 
 Future<AreaStates> translate_states(protocol::Reader& reader, protocol::TopologyVersion model_version,

@@ -154,9 +154,10 @@ bool are_declared_distinct(const Identity& current, const Identity& next) {
 
 class Matcher {
  public:
-  explicit Matcher(bool trusts_parallel_ids) : trusts_parallel_ids_(trusts_parallel_ids) {}
+  Matcher(const ElementIndex& current_index, const ElementIndex& next_index, bool trusts_parallel_ids)
+      : current_index_(&current_index), next_index_(&next_index), trusts_parallel_ids_(trusts_parallel_ids) {}
 
-  // Whether a match rests on the IDs in a group that has changed its size, although other IDs have moved.
+  // Whether a match rests on the IDs in a group that has lost or gained one, although other IDs have moved.
   [[nodiscard]] bool has_doubtful_parallel_match() const { return has_resized_group_ && has_moved_id_; }
 
   // Uses the strongest evidence first.
@@ -197,7 +198,6 @@ class Matcher {
   }
 
   ElementMatching finish_matching(const Network& current, const Network& next, RemovedElements removed) && {
-    const ElementIndex current_index(current);
     std::vector<RenumberedRange> ranges;
     boost::unordered_flat_set<Id> used_ids(matches_.size());
     for (const Layer layer : kLayers) {
@@ -208,7 +208,7 @@ class Matcher {
         if (const std::optional<MappedElement>& predecessor = matches_.at(id).predecessor) {
           used_ids.insert(predecessor->id);
           if (*predecessor != MappedElement{id}) ranges.push_back({id, id, predecessor->id, predecessor->sides});
-        } else if (current_index.find_element(id) || (earlier && earlier.mapped() != element.compute_hash())) {
+        } else if (current_index_->find_element(id) || (earlier && earlier.mapped() != element.compute_hash())) {
           ranges.push_back({id, id});
         }
       }
@@ -289,13 +289,31 @@ class Matcher {
                  });
   }
 
+  // Whether the group has both lost and gained IDs, as a renumbered one has. Members were merely replaced if another
+  // has kept its ID, and each lost or gained ID exists in only one model.
+  [[nodiscard]] bool may_be_renumbered(const Group& group) const {
+    if (!has_lost_and_gained(group, &Identity::id)) return false;
+    const auto count_ids_in = [](const Group::Members& members, const ElementIndex& index) {
+      return std::ranges::count_if(members,
+                                   [&](const Identity* member) { return index.find_element(member->id).has_value(); });
+    };
+    const auto kept_count = std::ranges::count_if(group.current, [&group](const Identity* member) {
+      return std::ranges::binary_search(group.next, member->id, {}, &Identity::id);
+    });
+    return !trusts_parallel_ids_ || kept_count == 0 || count_ids_in(group.current, *next_index_) > kept_count ||
+           count_ids_in(group.next, *current_index_) > kept_count;
+  }
+
   // Names that a converter numbers by position shift with the IDs, so one can pass to a parallel element.
   void doubt_shifted_names() {
-    const auto doubt_group = [](const Group& group) {
-      if (has_lost_and_gained(group, &Identity::name) && has_lost_and_gained(group, &Identity::id)) {
-        for (const auto& members : {group.current, group.next}) {
-          for (Identity* member : members) member->is_ambiguous = true;
-        }
+    const auto doubt_group = [this](const Group& group) {
+      if (!has_lost_and_gained(group, &Identity::name) || !has_lost_and_gained(group, &Identity::id)) return;
+      if (!may_be_renumbered(group)) {
+        has_resized_group_ = true;
+        return;
+      }
+      for (const auto& members : {group.current, group.next}) {
+        for (Identity* member : members) member->is_ambiguous = true;
       }
     };
     visit_groups([](const Identity& element) { return element.get_location(); }, doubt_group, Conversions::kExcluded);
@@ -326,12 +344,13 @@ class Matcher {
                  std::bind_front(&Matcher::match_parallel_elements, this));
   }
 
-  // Their IDs tell them apart, unless the group has both lost and gained IDs, as a renumbered one has. A member may
+  // Their IDs tell them apart, unless the group may be renumbered. A member may
   // also inherit the ID of a removed one, or pass its own to an added one.
   void match_parallel_elements(const Group& group) {
     const bool is_resized = group.current.size() != group.next.size();
-    has_resized_group_ |= is_resized;
-    if (has_lost_and_gained(group, &Identity::id) || (is_resized && !trusts_parallel_ids_)) {
+    const bool is_renumbered = may_be_renumbered(group);
+    has_resized_group_ |= is_resized || (!is_renumbered && has_lost_and_gained(group, &Identity::id));
+    if (is_renumbered || (is_resized && !trusts_parallel_ids_)) {
       record_ambiguous_group(group);
       return;
     }
@@ -449,6 +468,8 @@ class Matcher {
     matches_[next.id] = {MappedElement{current.id, find_side_order(current, next)}, is_named};
   }
 
+  const ElementIndex* current_index_;
+  const ElementIndex* next_index_;
   bool trusts_parallel_ids_;
   bool has_resized_group_ = false;
   bool has_moved_id_ = false;
@@ -470,8 +491,10 @@ class Matcher {
 }  // namespace
 
 ElementMatching match_elements(const Network& current, const Network& next, RemovedElements removed_elements) {
+  const ElementIndex current_index(current);
+  const ElementIndex next_index(next);
   const auto match_layers = [&](bool trusts_parallel_ids) {
-    Matcher matcher(trusts_parallel_ids);
+    Matcher matcher(current_index, next_index, trusts_parallel_ids);
     for (const Layer layer : kLayers) {
       matcher.match_layer(current, next, layer);
     }

@@ -1,5 +1,6 @@
 #include "records/model/topology_planner.h"
 
+#include <ranges>
 #include <set>
 
 #include "blob_store/store_selection.h"
@@ -11,7 +12,22 @@
 namespace gridse::protocol {
 namespace {
 
+// A source may still list a removed sensor by the ID that it had in any model of `history`.
+void add_earlier_sensor_ids(const ModelHistory& history, ChangedStreams& changed_streams) {
+  ChangedStreams step_ids = changed_streams;
+  for (const ModelHistory::Step& step : history.steps() | std::views::reverse) {
+    const grid::Renumbering renumbering = decode_renumbering(step.renumbering());
+    for (auto& [name, ids] : step_ids) {
+      for (const Id id : std::exchange(ids, {})) {
+        if (const auto predecessor = grid::find_predecessor(renumbering, id)) ids.push_back(predecessor->id);
+      }
+      std::ranges::copy(ids, std::back_inserter(changed_streams[name]));
+    }
+  }
+}
+
 ModelActivation merge_changed_streams(const ModelActivation& previous, ChangedStreams changed_streams) {
+  add_earlier_sensor_ids(previous.history(), changed_streams);
   for (const ModelActivation::ChangedStream& stream : previous.changed_streams()) {
     std::ranges::copy(stream.removed_sensor_ids(), std::back_inserter(changed_streams[stream.name()]));
   }

@@ -1,6 +1,14 @@
 """A converter that numbers elements by position shifts every ID when a bus is added."""
 
 import json
+import tarfile
+from http import HTTPStatus
+
+import pytest
+
+from gridse_check.reference.dataset import parse_scenarios
+
+from .release_fixture import FIXTURE_DIRECTORY, run_cluster
 
 LINE_COUNT = 12
 
@@ -66,3 +74,43 @@ def test_rollback_gives_an_ambiguous_line_no_outdated_state(start_cluster, run_g
     run_gridse("model", "rollback", *access)
     states = cluster.exchange_json("GET", "/v1/topology/latest/states")["update"]
     assert states == {"line": [{"id": old_id, "from_status": 0, "to_status": 1}]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K320: the activations of 0.4.0 have no stored mapping")
+def test_change_can_name_a_model_that_an_earlier_release_has_replaced(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.4.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    (dataset,) = parse_scenarios(json.loads((tmp_path / "input.json").read_text()))
+    update = {"line": [{"id": dataset["line"][0]["id"], "from_status": 0}]}
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        change = {"request_id": "open", "model_version": 1, "update": update}
+        response = cluster.send_until_available("POST", "/v1/topology/changes", json=change)
+        assert response.status_code == HTTPStatus.OK, response.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: one rerouted line puts all lines' IDs in doubt")
+def test_rerouted_line_without_labels_leaves_the_other_ids_valid(start_cluster, run_gridse, tmp_path):
+    line_ids = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=False)
+    document = json.loads((tmp_path / "old.json").read_text())
+    document["data"]["line"][-1].update(from_node=LINE_COUNT, to_node=0)
+    (tmp_path / "new.json").write_text(json.dumps(document))
+    cluster = start_cluster("--workers", 2, network=tmp_path / "old.json")
+    run_gridse("model", "activate", "--cluster", cluster.cluster_file, tmp_path / "new.json")
+    change = {"request_id": "open", "update": {"line": [{"id": line_ids[3], "from_status": 0}]}}
+    response = cluster.send_until_available("POST", "/v1/topology/changes", json=change)
+    assert response.status_code == HTTPStatus.OK, response.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K322: the replayer names no model")
+def test_replayer_switches_a_renumbered_line(start_cluster, run_gridse, tmp_path):
+    write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=True)
+    line_id = write_network(tmp_path / "new.json", LINE_COUNT + 2, has_names=True)[9]
+    data = [{"line": [{"id": line_id, "from_status": 0}]}]
+    updates = {"version": "1.0", "type": "update", "is_batch": True, "attributes": {}, "data": data}
+    (tmp_path / "updates.json").write_text(json.dumps(updates))
+    cluster = start_cluster("--workers", 2, network=tmp_path / "old.json")
+    access = ("--cluster", cluster.cluster_file)
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+    replay = run_gridse("replay", *access, tmp_path / "new.json", "--updates", tmp_path / "updates.json")
+    states = cluster.exchange_json("GET", "/v1/topology/latest/states")["update"]
+    assert [line["id"] for line in states.get("line", [])] == [line_id], replay.stderr

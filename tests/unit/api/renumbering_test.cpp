@@ -144,6 +144,26 @@ TEST_F(RenumberingTest, FrameIsTranslatedFromItsNamedModelAndElseMustFitOnlyTheA
   EXPECT_EQ(post_frames(begin_snapshot(), kShift, "?model_version=2").status, 202);
 }
 
+TEST_F(RenumberingTest, FrameMayListARemovedSensorByItsIdInAnyEarlierModel) {
+  activate_model(shifted_model);
+  // The next model has the first one's IDs, but one sensor is gone, and its neighbor has its ID.
+  std::vector<Id> ids = model.streams.at("stream-2");
+  grid::Network revision = model;
+  std::erase_if(revision.sensors, [&ids](const grid::Sensor& sensor) { return sensor.id == ids[2]; });
+  std::erase(revision.streams.at("stream-2"), ids[2]);
+  revision.external_ids.erase(ids[2]);
+  activate_model(grid::renumber_network(revision, [&ids](Id id) { return id == ids[3] ? ids[2] : id; }));
+  const auto post_frame = [this](const std::vector<Id>& listed_ids, const std::string& query) {
+    std::vector<grid::SensorUpdate> frame = network.make_frame("stream-2", 0);
+    std::erase_if(frame, [&](const auto& update) { return std::ranges::count(listed_ids, update.id) == 0; });
+    return post_body(fmt::format("/v1/snapshots/{}/streams/stream-2{}", begin_snapshot(), query),
+                     grid::encode_binary_frame(frame));
+  };
+  EXPECT_EQ(post_frame(ids, "?model_version=1").status, 202);
+  ids.erase(ids.begin() + 3);
+  EXPECT_THAT(post_frame(ids, "").body, HasSubstr("model_version: the parameter is required"));
+}
+
 TEST_F(RenumberingTest, StreamWhoseSensorsExchangeTheirIdsHasChanged) {
   const std::vector<Id>& ids = model.streams.at("stream-2");
   std::swap(model.external_ids[ids[2]], model.external_ids[ids[3]]);
@@ -156,6 +176,39 @@ TEST_F(RenumberingTest, StreamWhoseSensorsExchangeTheirIdsHasChanged) {
   EXPECT_THAT(post_frames(snapshot_id, 0).body, HasSubstr("model_version"));
   EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}?wait_ms=10000", snapshot_id)).at("missing_streams"),
             Json::array({"stream-2"}));
+}
+
+TEST(RenumberedAlarmsTest, StayActiveIfAnotherFeederTakesTheIdOfTheirs) {
+  SubstationCluster site;
+  grid::Network model = grid::add_external_ids(SubstationCluster::make_network({0, 1}));
+  site.get_sent_id = std::identity();
+  site.start_substations(model, 2 * SubstationCluster::kSubstationBusCount);
+  site.put_settings({{"delay_ms", 0}, {"loading_limit", 20}});
+  const auto list_active_alarms = [&site] {
+    std::map<std::int64_t, Id> feeder_ids;
+    for (const auto& [id, alarm] : site.settle_alarms()) {
+      if (alarm.at("state") == "active") feeder_ids[id] = alarm.at("feeder_id");
+    }
+    return feeder_ids;
+  };
+  const std::map<std::int64_t, Id> before = list_active_alarms();
+  ASSERT_EQ(before.size(), 4);
+  // The head lines of two feeders are replaced, and those of the other two get their IDs.
+  std::map<Id, Id> new_ids;
+  for (const int substation : {0, 1}) {
+    const Id replaced_id = SubstationCluster::get_line_id(substation, 0, 0);
+    ASSERT_THAT(before, testing::Contains(testing::Pair(testing::_, replaced_id)));
+    model.external_ids.at(replaced_id) += " replacement";
+    new_ids[replaced_id] = 900'000 + substation;
+    new_ids[SubstationCluster::get_line_id(substation, 1, 0)] = replaced_id;
+  }
+  site.activate_model(grid::renumber_network(model, [&](Id id) { return new_ids.contains(id) ? new_ids[id] : id; }));
+  const std::map<std::int64_t, Id> after = list_active_alarms();
+  EXPECT_EQ(after.size(), before.size());
+  for (const auto& [id, feeder_id] : before) {
+    ASSERT_TRUE(after.contains(id)) << id;
+    EXPECT_EQ(after.at(id) == new_ids.at(feeder_id), new_ids.contains(new_ids.at(feeder_id))) << id;
+  }
 }
 
 // The parameter is the retention in seconds. With the shorter one, the alarms need their archived readings.

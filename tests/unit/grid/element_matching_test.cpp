@@ -135,6 +135,13 @@ TEST(ElementMatchingTest, OpenPointDoesNotMoveToALineWithAnotherExternalId) {
   EXPECT_TRUE(activate_network(current, next) == next);
 }
 
+TEST(ElementMatchingTest, ExternalIdOutranksAMovedName) {
+  Network current = Source{{0, 1}, {{2, 0, 1}, {3, 0, 1}}}.convert(Labels::kExternalIds, /*has_states=*/true);
+  Network next = current;
+  current.names[2] = next.names[3] = "Bay";
+  EXPECT_THAT(match_elements(current, next).renumbering, testing::IsEmpty());
+}
+
 TEST(ElementMatchingTest, AppendedBusIsAcceptedWithNamesOfLinesOrOfBuses) {
   for (const Labels labels : {Labels::kNames, Labels::kBusNames}) {
     Source source{{0, 1, 2, 3}, {{4, 0, 1}, {5, 1, 2, true}, {6, 2, 3}}};
@@ -160,6 +167,23 @@ TEST(ElementMatchingTest, RemovedParallelLineGivesItsStateToNoOther) {
   const Network current = source.convert(Labels::kBusNames, /*has_states=*/true);
   source.lines.erase(source.lines.begin());
   EXPECT_FALSE(activate_network(current, source.convert(Labels::kBusNames, /*has_states=*/false)));
+}
+
+TEST(ElementMatchingTest, ParallelLineThatIsReplacedUnderANewIdChangesNoOtherId) {
+  for (const Labels labels : {Labels::kExternalIds, Labels::kNames, Labels::kBusNames, Labels::kNone}) {
+    for (const std::size_t index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("labels {}, index {}", static_cast<int>(labels), index));
+      const Network current = Source{{0, 1, 2}, {{3, 0, 1}, {4, 0, 1}, {5, 1, 2}}}.convert(labels, /*has_states=*/true);
+      Network next = current;
+      const Id removed_id = std::exchange(next.lines[index].id, 50);
+      for (auto* texts : {&next.names, &next.external_ids}) {
+        if (texts->erase(removed_id) > 0) (*texts)[50] = "replacement";
+      }
+      const ElementMapping mapping = match_elements(current, next).make_mapping();
+      EXPECT_TRUE(mapping.preserves_element(next.lines[1 - index].id));
+      EXPECT_TRUE(mapping.preserves_element(next.lines[2].id));
+    }
+  }
 }
 
 TEST(ElementMatchingTest, OpenPointOutlastsTheConversionOfItsBranch) {
