@@ -237,3 +237,14 @@ A second reader, who wrote none of them, read the changed tests of 5ab3b1db, ddc
 | `PeerUrlsTest` looks at one member's URL instead of all | Narrower in that check. The quorum and the join over TLS still need the others |
 | `MergeKeepsTheNewestPositionsAndSettles` marks the earlier positions as checked | Justified: unchecked ones now follow another rule, which has a stricter test |
 | The newer checkpoint has the checkpoint's format plus one; `unlink` instead of `os.remove` | As strict |
+
+### The element mapping
+
+Read by a tester who wrote none of it. The old tests were right for 0.4.0, which dropped what the mapping now translates.
+
+| Change | Verdict |
+|---|---|
+| `ProfilesOutlastAModelUnlessItRenumbersAnElement` became `ProfileFollowsItsLoadButNotItsFreedId` | **Stricter.** It required the loss of a renumbered load's profile. The new one also checks that a load which takes the ID gets none. It uploads again before it reads the prior, but `RenumberingEquivalenceTest` reads the translated priors directly |
+| Both `RenumberedSensorIsNotFollowed...` became `RowFollowsItsRenumberedSensor...` | **Stricter.** The sensor that inherits the ID still gets no value, now both before and after a restart, and the right sensor must get it. `BreakerFollowsItsEndOfALine...` checks the status of a row that cannot follow |
+| `RowIsUnboundIfItsNameMoves` became `RowIsUnboundIfTheMappingChangesItsIdOrItsSides` | **As strict.** The point map no longer compares labels, so it gets mappings. The two tests above move a name, and `ElementKeepsItsIdentityThroughOneEdit` renames one |
+| `RowIsUnboundIfItsIdStandsForAnotherElement` was removed | **One case was lost:** an external ID outranks a moved name. It is back as `ExternalIdOutranksAMovedName`. The breaker's test has the changed external ID |
