@@ -248,3 +248,16 @@ Read by a tester who wrote none of it. The old tests were right for 0.4.0, which
 | Both `RenumberedSensorIsNotFollowed...` became `RowFollowsItsRenumberedSensor...` | **Stricter.** The sensor that inherits the ID still gets no value, now both before and after a restart, and the right sensor must get it. `BreakerFollowsItsEndOfALine...` checks the status of a row that cannot follow |
 | `RowIsUnboundIfItsNameMoves` became `RowIsUnboundIfTheMappingChangesItsIdOrItsSides` | **As strict.** The point map no longer compares labels, so it gets mappings. The two tests above move a name, and `ElementKeepsItsIdentityThroughOneEdit` renames one |
 | `RowIsUnboundIfItsIdStandsForAnotherElement` was removed | **One case was lost:** an external ID outranks a moved name. It is back as `ExternalIdOutranksAMovedName`. The breaker's test has the changed external ID |
+
+## Telemetry
+
+An independent tester read the telemetry's changed tests and conditions, and ran the script of the first row.
+
+| Change | Verdict |
+|---|---|
+| `EstimateIsSuspectWhileAReportContradictsTheLogButNotUnderAnOverride` replaces the set-back form of inputs-K24 | **Right, but weaker.** The script requires the device's state, and still fails: the live bus is `deenergized`, now in a suspect zone. A replayed report looks the same, so the test requires only the promised flag. **Tightened** from one estimate to ten |
+| `BacklogDelaysTheConfirmationAndIsNotMeasured` expects the present value | **Stricter.** The old test required a value that was 3 s old, and the delay of over 400 ms that came with it. The new one keeps the upper limit, checks three snapshots, and requires the polls to end |
+| The condition on lost reports | Narrower for devices that retain all states. It claimed too much for a gap that hides the unretained successor of a retained report, so that exception is back. The audit also raises a false flag, K300 |
+| The condition on clocks | Narrower than before |
+| The condition on outstations | Justified: paced events without tags equal live ones. It omits the assumed symmetry of the link, which is K301 |
+| The condition on unknown states | It limits only the new promise of suspect zones. It could be lifted if coordinators took missing notices as doubt, which is untried |
