@@ -3,6 +3,8 @@
 One entry per design decision: the problem, each option with its numbers, and what failed. An entry describes the code of its time;
 the manual describes today's. [bugs/](bugs/) has one note per bug, and the patches here plant bugs that the simulator must find.
 
+[open-bugs.md](open-bugs.md) lists what is still lost or wrong, and what to try next.
+
 ## The estimator
 
 - [The baseline](baseline.md)

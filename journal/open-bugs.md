@@ -1,0 +1,67 @@
+# Open bugs
+
+[known-issues.md](../docs/known-issues.md) has the rows with an expected failure. This page adds what was tried, the bugs without a test, and the leads. Names such as accuracy-7 are those of the testers' reports on f6a69a79.
+
+## Loss
+
+| Bug | State |
+|---|---|
+| J1, J2 | A returning or late store now reports dropped commits. `continue-without` still cannot ask without reachable evidence; [the gaps](bugs/unreported-dropped-commits.md). No expected failure |
+| Lead | After `accept-loss`, the aggregator's `omit_lost_record` skips the rest of the accepted range on a mere timeout. The same mistake in the merge deleted intact rows, and is fixed there |
+
+## Wrong answers with a row
+
+| Bug | What is known |
+|---|---|
+| K110, K111 | No real attempt yet. [The indistinguishable states](bus-shifts.md#what-remains) are known, but the output is not true of both. An outage that only generators' meters show is now among them at night: 29 of 40 mislead, where nearly every bus had been suspect |
+| K280, K283 | Came with the rule that generators stop together |
+| K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
+| K240 | accuracy-10: 7 of 12 alarms still clear. One fix changed nothing and was removed |
+| K220 | Needs an origin per part in `Reading` and in the stored formats |
+| K221, K301 | The outstations' dating assumes half a round trip each way. `fault_campaign.py` shows 1 such value at 20 ms and 6 at 200 ms |
+| K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
+| K320 to K322 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
+
+K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
+
+## Without a row or a test
+
+| Kind | Findings |
+|---|---|
+| Estimates | accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
+| History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
+| Activation | workflow-14, view-2, J4, J23 |
+| Telemetry | scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
+| Outages | limits-1 to 4, assumptions-2, review-7 and 9 to 14, K15 |
+| Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
+
+## Costs that need another look
+
+- The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5.
+- With held meters the factors are about 1.9 times as large, which bears on limits-2.
+- A study of 40,000 buses takes about 0.9 s instead of 0.33, on busy cores.
+- Early frames wait in the gateway for the previous snapshot.
+
+## How the last promise check failed
+
+At 44988500, under 774 faults, nothing was lost, changed, reordered or filled in. But 13 of 309 solved estimates missed the reference; [the details](release-fault-runs.md#at-44988500).
+
+| Estimates | Check | State |
+|---|---|---|
+| 7, with two tolerated failures | Sigmas up to 11 times the reference's, in suspect estimates that a change was too late for | K126. The fault tests still pass `--skip-contradicted` |
+| 4, with areas, seed 912 | 26 buses of one 400 V grid with up to 7.8 times the reference's σ, once 0.0014 pu off | Not diagnosed, and the record is gone. The guess is a doubted tap (K26) |
+| 2, with telemetry | The previous model's sigmas in the second and third snapshots after an activation | A stated condition, of which the checker exempts only the first snapshot |
+
+The run before it logged an undated switching a day early, while one store's clock was behind and another was cut off. That is fixed, apart from a gateway and all coordinators that start while the stores disagree.
+The check has not been repeated since.
+
+## Leads
+
+- A viewer's gzip bodies are decompressed on the gateway's main thread, at up to 5,000 requests a second.
+- A contradicted drop at the root shifts every border bus of both halves of the network.
+- The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
+- A study of an estimate with suspect zones does not say so, and a bus with one backfed phase has no loadings in it.
+- A wrong switch state near an area's border once left 124 buses 0.008 pu off, and once two buses 1.017 pu, also in one area and in f6a69a79.
+- `/v1/aggregates?newest_ids=true` omits the interval of an activation for every renumbered element.
+- Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline.
+- Overloaded workers deliver only 4 to 7% of the values, and the first two snapshots at 4 million buses are skipped.
