@@ -11,6 +11,8 @@
 **Still open (K240).** On SimBench, 7 of 12 overload alarms still end when the head sensor fails, although five of those seven loadings now have a wide σ or no value. Counting a newly listed sensor as lost in `reduce_case` changed none of them, and was removed.
 A feeder's table does not see the main transformer's sensor, so in two of them the error bars stay narrow.
 
+**Still open (K331).** With other seeds, 3 of 88 cases on IEEE 13 are 7 to 9 σ off, against 17 before, and none of 63 on IEEE 123.
+
 **Options.** Covering only the shift left 3 of 65 cases, because the flow without the reading rests on priors. With two of its standard deviations, none is left. A suspect zone would have raised false flags, and rejecting the reading could hide a real overload, so neither was built.
 
 **Cost.** One fit of the table per probable fault, and 4 bytes per border variable between nodes. Stored estimates keep their format.

@@ -9,7 +9,7 @@
 **Fix.** A sensor counts once. A zone with at most two sensors defers them, and a coordinator with at most four solves once without each. That prediction gives the covering variance, with the moved mean of [lone-voltmeters](../lone-voltmeters.md), so no value or verdict changes.
 Testing only without the other phases would have lost the rejection of one wrong phase. A hypothesis in the table was not built: a feeder cannot widen its busbar.
 
-**Result.** None of 24 cases misleads with one sensor, on IEEE 13 or 123. With two, 3 and 0 of 24 do. With three single-phase meters beside it, 1 and 1 do, against 1 and 4. The median σ with two good sensors did not change. These were measured with each row's variance tripled, which was then reduced to what leaves each phase the balanced σ.
+**Result.** None of 24 cases misleads with one sensor, on IEEE 13 or 123. With two, 3 and 0 of 24 do (K330). With three single-phase meters beside it, 1 and 1 do, against 1 and 4. The median σ with two good sensors did not change. These were measured with each row's variance tripled, which was then reduced to what leaves each phase the balanced σ.
 
 **Cost.** Up to four further eliminations per coordinator, only per phase and where no child has two checked sensors. A sparse per-phase snapshot of 2,000 buses took 40 to 53 ms, against 47 to 57 ms before, in three runs on a saturated machine.
 

@@ -131,7 +131,10 @@ class ObservationCollector {
         open_elements_.contains(value.kind, value.element_id)) {
       observations_.values[{value.kind, value.element_id}] = value;
     }
-    if (value.compute_significant_excess(-residual) > (residual > 0 ? 0 : get_deadband(settings_, value.kind))) {
+    const double deadband = get_deadband(settings_, value.kind);
+    // The sigma of such a loading may only cover a doubted flow sensor, which shows the overload if it is trusted.
+    const bool has_wide_sigma = value.kind == OVERLOAD && settings_.significance_sigmas() * value.sigma > deadband;
+    if (value.compute_significant_excess(-residual) > (residual > 0 || has_wide_sigma ? 0 : deadband)) {
       const Doubt doubt{value.node_id, {value.compute_significant_excess(-4 - residual), value.sigma}};
       Doubt& largest = observations_.doubts.try_emplace({value.feeder_id, value.kind}, doubt).first->second;
       largest.bound = std::max(largest.bound, doubt.bound);

@@ -9,9 +9,19 @@ from gridse_check.network_builder import NetworkBuilder
 from gridse_check.planted_errors import scale_variances
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
-from small_networks import find_element
+from small_networks import Feeder, find_element
 
 CALM_SNAPSHOT_COUNT = 20
+
+
+def write_held_updates(case, dataset, updates, held_ids):
+    """Gives each of `held_ids` its first reading in all `updates`, and writes the files of `case`."""
+    for update in updates[1:]:
+        for sensor_id in held_ids:
+            find_element(update, sensor_id).update(find_element(updates[0], sensor_id))
+    case.write_files(dataset, updates)
+    path = case.directory / "updates.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"held": held_ids}}))
 
 
 class SolarSubstation(NetworkBuilder):
@@ -53,12 +63,7 @@ class SolarSubstation(NetworkBuilder):
         """Returns the estimate and the network of the snapshot after `change`, and its true magnitudes."""
         rng, calm, changed = np.random.default_rng(1), self.solve_power_flow(), self.solve_power_flow(**change)
         updates = [flow.simulate_readings(rng) for flow in [calm] * CALM_SNAPSHOT_COUNT + [changed]]
-        for update in updates[1:]:
-            for sensor_id in self.held_ids:
-                find_element(update, sensor_id).update(find_element(updates[0], sensor_id))
-        case.write_files(self.dataset, updates)
-        path = case.directory / "updates.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"held": self.held_ids}}))
+        write_held_updates(case, self.dataset, updates, self.held_ids)
         estimate = case.estimate_files("--weights")[-1]
         return estimate, apply_update(self.dataset, updates[-1]), abs(changed.node_voltages)
 
@@ -85,3 +90,32 @@ def test_checker_reports_a_wrong_variance_of_held_voltages_that_nothing_contradi
     estimate, network, _ = substation.estimate_change(case)
 
     assert finding in scale_variances(estimate, set(substation.held_voltage_ids), factor).find_disagreements(network)
+
+
+@pytest.mark.parametrize(
+    "supply_pu",
+    [1.02, pytest.param(0.97, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K332: wrong tap"))],
+)
+def test_error_bars_cover_a_supply_step_above_the_only_grid_of_held_voltmeters(case, supply_pu):
+    feeder, held_ids, rng = Feeder(7), [], np.random.default_rng(1)
+    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    feeder.add_power_sensor(feeder.lines[0], 3e4)
+    feeder.add_transformer(feeder.nodes[-1], busbar := feeder.add_node(400), 4e5)
+    for _ in range(3):
+        feeder.add_line(busbar, node := feeder.add_node(400), 0.05)
+        held_ids += [feeder.add_voltage_sensor(node, 0.002), feeder.add_power_sensor(feeder.add_load(node, 4e3), 100)]
+    changed = PowerFlow(apply_update(feeder.dataset, {"source": [{"id": feeder.source, "u_ref": supply_pu}]}))
+    updates = [flow.simulate_readings(rng) for flow in [PowerFlow(feeder.dataset)] * CALM_SNAPSHOT_COUNT + [changed]]
+    write_held_updates(case, feeder.dataset, updates, held_ids)
+
+    estimate = case.estimate_files()[-1]
+
+    assert estimate.suspect_zones or abs(estimate.compute_normalized_errors(abs(changed.node_voltages))).max() < 6
+
+
+@pytest.mark.parametrize(("seed", "conditions"), [(7102, "held"), (7101, "field,held")], ids=["losses", "ratios"])
+def test_checker_accepts_a_drift_that_the_start_point_shows(case, seed, conditions):
+    case.generate_files("--scale=0.02", f"--seed={seed}", "--snapshots=2", f"--conditions={conditions}")
+
+    for estimate, snapshot in zip(case.estimate_files("--weights"), case.iterate_generated_snapshots(), strict=True):
+        assert estimate.find_disagreements(snapshot.dataset) == {}

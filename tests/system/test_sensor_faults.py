@@ -1,10 +1,13 @@
 """The error bars cover a sensor that is wrong in all its phases, and the loadings cover a listed fault."""
 
+import shutil
+
 import numpy as np
 import pytest
 
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
+from imported_models import import_model
 from phase_cases import PhaseCase, add_noise, read_document, set_exact_readings
 from small_networks import Feeder, find_element
 
@@ -53,3 +56,51 @@ def test_loadings_cover_a_listed_fault_of_a_flow_sensor(case, gain):
     for line in (feeder.lines[index] for index in (0, 10, 13)):
         error = abs(estimate.elements[line]["loading"] - good.elements[line]["loading"])
         assert error < max(6 * estimate.elements[line]["loading_sigma"], 0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K330: no hypothesis is a fault of all three phases")
+@pytest.mark.parametrize(("gain", "seed"), [(0.97, 1), (1.08, 2)])
+def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(
+    gridse_binary, run_gridse, reference_data, tmp_path, gain, seed
+):
+    directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
+    model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
+    network, truth = model.network, model.output["data"]
+    element_ids = {name: int(key) for key, name in network["gridse"]["names"].items()}
+    voltmeters = network["data"]["asym_voltage_sensor"] = [
+        {"id": 1, "measured_object": element_ids["rg60"], "u_sigma": 4.8},
+        {"id": 2, "measured_object": element_ids["632"], "u_sigma": 7.2},
+    ]
+    network["data"]["asym_power_sensor"] = [
+        {"id": 3, "measured_object": element_ids["Line.650632"], "measured_terminal_type": 0, "power_sigma": 1.2e4}
+    ]
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(seed))
+    voltmeters[0]["u_measured"] = [gain * value for value in voltmeters[0]["u_measured"]]
+
+    assert PhaseCase(run_gridse, tmp_path).estimate_network(network, truth).count_misleading_values() == 0
+
+
+@pytest.mark.parametrize(
+    "load_factor",
+    [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K331: priors bound it"))],
+)
+def test_loading_covers_a_listed_fault_above_a_load_that_exceeds_its_prior(case, load_factor):
+    feeder = Feeder(6)
+    feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    for line in feeder.lines:
+        feeder.elements[line]["i_n"] = 60
+    *_, sensor = (feeder.add_power_sensor(feeder.lines[index], 1e4) for index in (0, 1, 4))
+    powers = {feeder.nodes[2]: 9e4, feeder.nodes[5]: 3e5 * load_factor}
+    loads = [{"id": feeder.loads[node], "p_specified": power} for node, power in powers.items()]
+    readings = PowerFlow(apply_update(feeder.dataset, {"sym_load": loads})).simulate_readings()
+    network = apply_update(feeder.dataset, readings)
+    true_loading = case.estimate_network(network).elements[feeder.lines[4]]["loading"]
+    find_element(network, sensor).update(p_measured=0, q_measured=0)
+
+    estimate = case.estimate_network(network)
+
+    if sensor not in {cause["id"] for cause in estimate.report["causes"]}:
+        pytest.fail(f"the fault of sensor {sensor} is not listed")
+    line = estimate.elements[feeder.lines[4]]
+    assert estimate.suspect_zones or abs(line["loading"] - true_loading) < 6 * line["loading_sigma"]

@@ -314,11 +314,22 @@ class WeightComparison:
             elif row.sensor_id in branch_ids:
                 flow_errors[branch_ids[row.sensor_id]] += abs(residual)
         drift = self._builder.injection_drift
-        sums = drift.sum_subtrees(bus_errors)
+        # The estimator's start point lacks the losses, so they can appear in the residuals of both.
+        sums = np.hypot(*drift.sum_subtrees(bus_errors).T) + 2 * drift.sum_losses(self._state)
         return {
             child
             for branch_id, child, variance in drift.iterate_measured_subtrees()
-            if (flow_errors[branch_id] + math.hypot(*sums[child])) ** 2 >= SUPPORTING_CHI_SQUARE * variance
+            if (flow_errors[branch_id] + sums[child]) ** 2 >= SUPPORTING_CHI_SQUARE * variance
+        }
+
+    def _compute_nominal_residuals(self, residuals: list[float]) -> dict[int, float]:
+        """Returns by sensor ID the residual of each magnitude if the branches of its tree had no errors."""
+        offsets = self._builder.injection_drift.sum_absorbed_drops(self._state)
+        rows = zip(self._documented.rows, residuals, strict=True)
+        return {
+            row.sensor_id: residual + offsets[row.bus]
+            for row, residual in rows
+            if row.quantity == Quantity.MAGNITUDE and row.sensor_id is not None
         }
 
     def _find_drifted_voltages(self) -> set[int]:
@@ -326,17 +337,16 @@ class WeightComparison:
         if not (steady_variances := self._builder.compute_held_voltage_variances()):
             return set()
         residuals = self._documented.compute_residuals(self._state).tolist()
-        rows = zip(self._documented.rows, residuals, strict=True)
-        errors = {row.sensor_id: (error, row.variance) for row, error in rows if row.quantity == Quantity.MAGNITUDE}
+        variances = {row.sensor_id: row.variance for row in self._documented.rows if row.quantity == Quantity.MAGNITUDE}
         changed_buses = self._find_changed_buses(residuals)
         limits = {
-            key: errors[key][1] + variance - steady_variances[key]
+            key: variances[key] + variance - steady_variances[key]
             for key, variance in self._builder.compute_held_voltage_variances(changed_buses).items()
-            if key in errors
+            if key in variances
         }
+        nominal_residuals = self._compute_nominal_residuals(residuals)
         for drift in self._builder.supply_drifts:
-            sections = drift.sensor_ids_by_section.values()
-            difference = max((abs(np.median([errors[key][0] for key in ids])) for ids in sections), default=0)
+            sections, difference = drift.sensor_ids_by_section.values(), drift.compute_difference(nominal_residuals)
             if drift.root in changed_buses or difference**2 >= SUPPORTING_CHI_SQUARE * drift.difference_variance:
                 for key in itertools.chain.from_iterable(sections):
                     limits[key] += drift.contradicted_variance

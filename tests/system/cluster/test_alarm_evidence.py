@@ -9,6 +9,7 @@ from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import remove_elements, write_dataset
 from gridse_check.simulation import PowerFlow
 
+from .harness import wait_until
 from .test_alarm_lost_readings import PERIOD_MS, publish_readings
 
 
@@ -136,3 +137,19 @@ def test_head_sensor_that_fails_to_zero_does_not_clear_an_overload(start_alarmed
     reading.update(p_measured=0, q_measured=0)
 
     assert all(has_active_alarm(cluster, readings) for _ in range(6))
+
+
+def test_small_overload_that_only_a_doubted_head_sensor_shows_raises_an_alarm(start_alarmed_cluster):
+    grid = Substation()
+    grid.add_feeder(0.1, meter_interval=100)
+    head, load = grid.dataset["line"][0], grid.dataset["sym_load"][3]
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(head["id"], 2e4)
+    readings = grid.simulate_readings(load["id"], p_specified=8.95e6)
+    cluster = start_alarmed_cluster(grid.dataset, readings)
+
+    (alarm,) = (alarm for alarm in publish_readings(cluster, readings) if alarm["kind"] == "overload")
+    assert 1 < alarm["value"] < 1.05  # within the deadband of the limit
+    assert alarm["unconfirmed"]
+    readings = grid.simulate_readings(load["id"])
+    wait_until(lambda: not has_active_alarm(cluster, readings), "the alarm has cleared")

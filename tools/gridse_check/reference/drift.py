@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridse_check.reference.arrays import FloatArray
+from gridse_check.reference.arrays import ComplexArray, FloatArray
 from gridse_check.reference.branches import Branch
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.feeder_trees import FeederTree, build_feeder_trees
@@ -43,6 +43,17 @@ class SupplyDrift(NamedTuple):
     variance: float
     contradicted_variance: float
     difference_variance: float
+    measured_ids_by_section: dict[int, list[int]]
+
+    def compute_difference(self, residuals: dict[int, float]) -> float:
+        """Returns the largest difference between the two groups in a section. `residuals` is by sensor ID."""
+        measured_ids = list(itertools.chain.from_iterable(self.measured_ids_by_section.values()))
+        differences = [
+            np.median([residuals[key] for key in held_ids])
+            - np.median([residuals[key] for key in self.measured_ids_by_section.get(section, measured_ids)])
+            for section, held_ids in (self.sensor_ids_by_section.items() if measured_ids else ())
+        ]
+        return float(max(map(abs, differences), default=0))
 
 
 def _get_common_error(model: ErrorModel, appliance: Appliance) -> float:
@@ -93,17 +104,19 @@ def iterate_supply_drifts(network: Network, model: ErrorModel, rows: list[Voltag
         stated_variance = model.tolerances.held_voltage**2
         total = held_variance * sum(map(len, held_ids.values()))
         if not (measured := [row for row in tree_rows if row.sensor_id not in model.origins]):
-            yield SupplyDrift(root, held_ids, max(total - stated_variance, 0), 0, math.inf)
+            yield SupplyDrift(root, held_ids, max(total - stated_variance, 0), 0, math.inf, {})
         elif held_ids:
-            measured_sections = {sections[row.bus] for row in measured}
+            measured_ids: dict[int, list[int]] = {}
+            for row in measured:
+                measured_ids.setdefault(sections[row.bus], []).append(row.sensor_id)
             precision = sum(
-                1 / (held_variance / len(ids) + (section not in measured_sections) * model.tolerances.ratio**2)
+                1 / (held_variance / len(ids) + (section not in measured_ids) * model.tolerances.ratio**2)
                 for section, ids in held_ids.items()
             )
             variance = 1 / sum(1 / row.variance for row in measured) + 1 / precision + START_DIFFERENCE_SIGMA**2
             share = variance / (held_variance + variance)
             excess = max(share**2 * total - stated_variance, 0)
-            yield SupplyDrift(root, held_ids, excess, (FEEDERS_PER_SUBSTATION + 1) * total, variance)
+            yield SupplyDrift(root, held_ids, excess, (FEEDERS_PER_SUBSTATION + 1) * total, variance, measured_ids)
 
 
 class InjectionDrift:
@@ -148,11 +161,35 @@ class InjectionDrift:
                 sums[parent] += sums[child]
         return sums
 
-    def _iterate_edges(self, tree: FeederTree) -> Iterator[tuple[Branch, int, int]]:
-        """Yields each branch with its parent bus, which is -1 for a head, and its child bus."""
+    def sum_absorbed_drops(self, state: ComplexArray) -> FloatArray:
+        """Returns by bus how far the errors of the branches above it have raised its magnitude in `state`."""
+        offsets = np.zeros(self._network.bus_count)
+        for tree in self._trees:
+            for index, (parent, child) in tree.branches.items():
+                branch, (from_bus, to_bus), state_index, _ = self._network.closed_branches[index]
+                nominal_voltage = state[from_bus] / branch.model.ratio - state[state_index] / branch.model.series
+                error = abs(state[to_bus]) - abs(nominal_voltage)
+                offsets[child] = offsets[parent] + (error if child == to_bus else -error)
+        return offsets
+
+    def sum_losses(self, state: ComplexArray) -> FloatArray:
+        """Returns by bus the apparent series losses in `state` of its subtree and of the branch above it."""
+        losses = np.zeros(self._network.bus_count)
+        for tree in self._trees:
+            for index, (_, child) in self._list_edges(tree).items():
+                branch, _, state_index, _ = self._network.closed_branches[index]
+                losses[child] += abs(state[state_index] ** 2 / branch.model.series)
+        return self.sum_subtrees(losses)
+
+    def _list_edges(self, tree: FeederTree) -> dict[int, tuple[int, int]]:
+        """Returns by branch index the parent bus, which is -1 for a head, and the child bus."""
         closed = self._network.closed_branches
-        heads = {index: (-1, min(tree.buses & set(closed[index].buses))) for index in tree.heads}
-        return ((closed[index].branch, *buses) for index, buses in (heads | tree.branches).items())
+        return {index: (-1, min(tree.buses & set(closed[index].buses))) for index in tree.heads} | tree.branches
+
+    def _iterate_edges(self, tree: FeederTree) -> Iterator[tuple[Branch, int, int]]:
+        """Yields each branch with its parent bus and its child bus."""
+        closed = self._network.closed_branches
+        return ((closed[index].branch, *buses) for index, buses in self._list_edges(tree).items())
 
     def iterate_measured_subtrees(self) -> Iterator[tuple[int, int, float]]:
         """Yields the ID of each measured branch, its child bus, and the variance of its flow minus the injections."""
