@@ -27,9 +27,8 @@ EarlierReadings collect_readings(const PublishedFeeders& feeders, SensorKeys& un
           if (is_running) {
             earlier.running_sensors.insert(grid::get_row_key(zone, sensor));
           }
-          if (reading.is_measured() &&
-              (sensor.kind == grid::SensorKind::kAppliancePower || sensor.kind == grid::SensorKind::kBranchPower)) {
-            earlier.active_powers.emplace(grid::get_row_key(zone, sensor), reading.value[0]);
+          if (reading.is_measured()) {
+            earlier.readings.emplace(grid::get_row_key(zone, sensor), reading);
           }
         }
       });
@@ -50,8 +49,8 @@ Future<EarlierReadings> search_estimates(const FeederLoader& load_feeders, Inter
     EarlierReadings older = collect_readings(read.get_value(), unseen.sensors);
     earlier.running_sensors.merge(older.running_sensors);
     // The powers of one snapshot balance each other.
-    if (earlier.active_powers.empty()) {
-      earlier.active_powers = std::move(older.active_powers);
+    if (earlier.readings.empty()) {
+      earlier.readings = std::move(older.readings);
     }
     unseen.snapshot_id = read.get_value().begin()->second.snapshot_id;
     result.set_result(search_estimates(load_feeders, unseen, earlier, remaining_count - 1));
@@ -72,7 +71,11 @@ std::set<Index> find_openings(const estimation::FeederTree& tree,
   }
   std::set<Index> vertices;
   for (const auto& [first, vertex] : openings) {
-    if (sections[vertex].has_stopped_load || stops.has_lost_loads(vertex) || stops.is_stop_local(vertex)) {
+    // A flow toward generators that has stopped elsewhere shows a common stop, as their meters would.
+    const estimation::SectionReadings& whole = sections[tree.vertices[vertex].root];
+    const bool is_stop_local = whole.has_stopped_load || whole.stopped_count == sections[vertex].stopped_count;
+    if (sections[vertex].has_stopped_load || stops.has_lost_loads(vertex) ||
+        (is_stop_local && stops.is_opening_plausible(vertex))) {
       vertices.insert(vertex);
     }
   }

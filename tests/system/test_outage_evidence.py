@@ -57,6 +57,16 @@ def test_generators_that_read_zero_while_all_others_run_show_an_outage(case):
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K280: one snapshot reads like idle generators")
+def test_outage_of_all_generators_is_covered(case):
+    feeder = SolarFeeder()
+
+    estimate = feeder.estimate_state(case, feeder.generators[:-3], opened_lines=[feeder.lines[15]])
+
+    for node in set(feeder.nodes[16:]) - estimate.suspect_node_ids:
+        assert estimate.elements[node]["u_sigma_pu"] > 0.2
+
+
 def estimate_split_feeder(case, is_reversed, voltmeter_indices):
     """Opens the line 2,300 of a chain that is so long that the planner splits it. Returns its nodes and lines too."""
     network = NetworkBuilder()

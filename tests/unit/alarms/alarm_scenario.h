@@ -111,6 +111,12 @@ class AlarmScenario {
     return add_sensor(branch_id, grid::TerminalType::kBranchFrom, sigma);
   }
 
+  // It measures no angle.
+  void add_ammeter(Id branch_id, double sigma) {
+    add_flow_sensor(branch_id, sigma);
+    network.sensors.back().component = grid::Component::kSymCurrentSensor;
+  }
+
   void set_levels(const std::vector<Id>& load_ids, double level) {
     std::ranges::for_each(load_ids, [&](Id id) { levels_[id] = level; });
   }
@@ -299,6 +305,10 @@ class AlarmScenario {
         update_reading(sensor, point.load_powers[object] / kBasePower, *reading++);
       } else if (sensor.measured_terminal_type == grid::TerminalType::kGenerator) {
         update_reading(sensor, point.generator_powers[object] / kBasePower, *reading++);
+      } else if (sensor.component == grid::Component::kSymCurrentSensor) {
+        const double sigma = sigmas.at(sensor.id);
+        *reading++ = {{std::abs(compute_current(sensor.measured_object)) + draw_noise(sigma), NAN},
+                      {sigma * sigma, INFINITY}};
       } else {
         const Index node = power_flow.get_branch(index.get_element(sensor.measured_object)).nodes[0];
         update_reading(sensor, voltages[node] * std::conj(compute_current(sensor.measured_object)), *reading++);

@@ -62,11 +62,38 @@ TEST_F(GeneratorStopTest, OpeningOfFewLoadsIsUnconfirmed) { expect_opening_at(29
 TEST_F(GeneratorStopTest, OpeningBeyondAClosedTieRaisesAnAlarm) {
   add_line(own.node_ids[2], other.node_ids[2], 0.1);
   ASSERT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
-  stop_generators(5);
-  set_levels({own.load_ids.begin() + 3, own.load_ids.end()}, 0);
-  const bool has_alarm = evaluate_snapshot(UNREPORTED_OPENING);
-  // Expected failure: K280 of docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_alarm), "has_alarm");
+  expect_opening_at(5, /*is_confirmed=*/false);
+}
+
+TEST_F(GeneratorStopTest, OpeningWithoutAFlowSensorAboveIsUnconfirmed) {
+  set_origins({own.head_sensor_id}, std::nullopt);
+  ASSERT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  expect_opening_at(5, /*is_confirmed=*/false);
+}
+
+// An ammeter replaces the head sensor, and the loads exceed the generation.
+class AmmeterStopTest : public GeneratorStopTest {
+ public:
+  AmmeterStopTest() {
+    set_origins({own.head_sensor_id}, std::nullopt);
+    add_ammeter(own.line_ids[0], 0.02);
+    set_levels(own.load_ids, 1);
+    EXPECT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  }
+};
+
+TEST_F(AmmeterStopTest, FallOfTheCurrentConfirmsAnOpening) { expect_opening_at(5, /*is_confirmed=*/true); }
+
+TEST_F(AmmeterStopTest, RiseOfTheCurrentRefutesAnOpening) {
+  stop_generators(0);
+  EXPECT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  EXPECT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+}
+
+TEST_F(AmmeterStopTest, OpeningThatEndsAnExportIsUnconfirmed) {
+  set_levels(own.load_ids, 0.15);
+  ASSERT_FALSE(evaluate_snapshot(UNREPORTED_OPENING));
+  expect_opening_at(5, /*is_confirmed=*/false);
 }
 
 TEST(DeadVoltmeterTest, ZeroThatAnotherVoltmeterRefutesRaisesNoAlarm) {
