@@ -271,5 +271,7 @@ An independent tester read the changed tests and checks of 1eb97994, and planted
 | `test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance` expects exactly 0.1 and then over 0.2, instead of below 0.02 and then over 0.1 | The old test was wrong: it required the collapse that was the bug. The new one is as strict: it still shows a fall from the starting value of 0.25, now exactly, and a rise to a higher limit |
 | The reference's smallest variance of a held voltage | The old one was of the replaced model. The new one is as strict: while nothing changes, a planted factor of 0.9 is reported |
 | The checker allows a larger variance where its residuals show a change | Justified and bounded, but **weaker**: it does not require that variance, so after a change a planted factor of 0.1 passed. Only `test_held_values.py` would notice. As before, up to 8 readings of a feeder may have any larger variance |
-| The same allowance | It [refused correct estimates](bugs/checker-refuses-drift-of-held-voltages.md). The tester widened it by the start point's errors, and nobody else has read that. The planted factors of 0.9 and 2 are still reported |
+| The same allowance | It [refused correct estimates](bugs/checker-refuses-drift-of-held-voltages.md). The tester widened it by the start point's errors. A second reader found that justified: both terms are recomputed from the reference's state, and only permit a larger variance. The planted factors of 0.9 and 2 are still reported |
 | Held meters may triple a group's factor, instead of ten times; K113's case passes | Stricter |
+
+The same second reader checked the two tests that a tester tightened, of an opened regulator and of switching per phase. Both keep their assertions, and now compare the backfed phase with the power flow.

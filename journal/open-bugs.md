@@ -14,7 +14,8 @@
 | Bug | What is known |
 |---|---|
 | K110, K111 | No real attempt yet. [The indistinguishable states](bus-shifts.md#what-remains) are known, but the output is not true of both. An outage that only generators' meters show is now among them at night: 29 of 40 mislead, where nearly every bus had been suspect |
-| K280, K283 | Came with the rule that generators stop together |
+| K280, K283 | Both came with the fixes for idle generators and deep sags. K280's alarm is back; covering its buses needs earlier readings as an input of the estimate. K283 needs the inputs in the alarms' collector |
+| K330 to K332 | What remains of accuracy-4, 5 and 1: 1 of 148 cases, 3 of 88 (17 before), and 8 of 32 (20 before) |
 | K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
 | K240 | accuracy-10: 7 of 12 alarms still clear. One fix changed nothing and was removed |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
@@ -31,14 +32,15 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | Estimates | accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
-| Telemetry | scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
+| Telemetry | The set-back form of inputs-K24, now flagged; scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
 | Outages | limits-1 to 4, assumptions-2, review-7 and 9 to 14, K15 |
 | Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
 
 ## Costs that need another look
 
 - The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5.
-- With held meters the factors are about 1.9 times as large, which bears on limits-2.
+- Held meters still make the factors about 1.9 times as large as without them. limits-2 skipped 3 of 12 snapshots instead of 9, in one run each on busy cores.
+- An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.
 - A study of 40,000 buses takes about 0.9 s instead of 0.33, on busy cores.
 - Early frames wait in the gateway for the previous snapshot.
 
