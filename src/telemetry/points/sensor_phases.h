@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <span>
 
 #include "grid/wiring.h"
 
