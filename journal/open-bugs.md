@@ -19,6 +19,8 @@
 | K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
 | K240 | accuracy-10: 7 of 12 alarms still clear. One fix changed nothing and was removed |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
+| K340 | An independent tester found that it came with [the fix of scada-9](bugs/poll-freezes-deadband-value.md). Release 0.4.0 raised the alarm and found the stopped voltmeter. The alarm needs a reading that is measured but counts as no repetition; the stopped voltmeter has the inputs of scada-9. No fix was tried |
+| K341 | A starting gateway reads only its own areas' feeders of the newest estimate, and 0.4.0 stored no verdict in etcd. 2 of 6 were lost. It should also read the areas that receive its streams. No fix was tried |
 | K221, K301 | The outstations' dating assumes half a round trip each way. `fault_campaign.py` shows 1 such value at 20 ms and 6 at 200 ms |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K320 to K322 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |

@@ -130,6 +130,25 @@ TEST_F(FrozenVerdictsTest, EveryGatewayHasThemAfterAllHaveRestarted) {
   }
 }
 
+// K341. Release 0.4.0 stored the verdicts only in its estimates.
+TEST_F(FrozenVerdictsTest, DISABLED_VerdictsOfASharedStreamAreRestoredFromTheNewestEstimate) {
+  std::vector<std::vector<Id>> ids_by_gateway;
+  for (int gateway = 0; gateway < kGatewayCount; ++gateway) {
+    const int last_seed = 5 * (gateway + 1);
+    for (int seed = last_seed - 4; seed <= last_seed; ++seed) publish_values(seed);
+    ASSERT_EQ(publish_values(last_seed), shared_ids_);
+    simulation.run_for(Duration(500));
+    const std::string prefix = protocol::kFrozenKeyPrefix;
+    simulation.get_node("gateway-0")
+        .run_transaction({.on_success = {protocol::DeleteOperation{prefix, prefix + '\xff'}}}, [](const auto&) {});
+    simulation.run_for(Duration(100));
+    ASSERT_THAT(list_stored_keys(), IsEmpty());
+    restart_gateways();
+    ids_by_gateway.push_back(publish_values(last_seed, gateway));
+  }
+  EXPECT_THAT(ids_by_gateway, testing::Contains(shared_ids_));
+}
+
 TEST_F(FrozenVerdictsTest, VerdictThatEndsAtAnotherGatewayIsDeleted) {
   freeze_shared_sensors();
   EXPECT_THAT(list_stored_keys(), SizeIs(1));

@@ -506,6 +506,17 @@ TEST_F(OutstationTest, DISABLED_ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHo
   EXPECT_NE(read_frame(6000).first, 90);
 }
 
+// K340. Calibration and the evidence of alarms use only measured values.
+TEST_F(OutstationTest, DISABLED_PollInEachPeriodMeasuresAValueThatChangesInEach) {
+  options_.poll_interval = Milliseconds(2000);
+  start_gateways();
+  for (int index = 0; index < 4; ++index) {
+    const int snapshot_id = 4000 + (2000 * index);
+    set_value_at(snapshot_id - 600, kVoltageAddress, 101 + index);
+    EXPECT_THAT(read_frame(snapshot_id), Pair(101 + index, Origin::kMeasured));
+  }
+}
+
 // K301. The master takes half of the round trip off the arrival.
 TEST_F(OutstationTest, DISABLED_LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag) {
   round_trip_ms_ = 600;
