@@ -19,7 +19,6 @@
 | K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
 | K240 | accuracy-10: 7 of 12 alarms still clear. One fix changed nothing and was removed |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
-| K340 | An independent tester found that it came with [the fix of scada-9](bugs/poll-freezes-deadband-value.md). Release 0.4.0 raised the alarm and found the stopped voltmeter. The alarm needs a reading that is measured but counts as no repetition; the stopped voltmeter has the inputs of scada-9. No fix was tried |
 | K341 | A starting gateway reads only its own areas' feeders of the newest estimate, and 0.4.0 stored no verdict in etcd. 2 of 6 were lost. It should also read the areas that receive its streams. No fix was tried |
 | K221, K301 | The outstations' dating assumes half a round trip each way. `fault_campaign.py` shows 1 such value at 20 ms and 6 at 200 ms |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
@@ -34,7 +33,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | Estimates | accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
-| Telemetry | The set-back form of inputs-K24, now flagged; scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
+| Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
 | Outages | limits-1 to 4, assumptions-2, review-7 and 9 to 14, K15 |
 | Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
 

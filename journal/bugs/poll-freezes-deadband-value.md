@@ -6,8 +6,7 @@
 
 **Cause.** Every timely polled value was labelled as measured, so its repetitions counted.
 
-**Fix.** A polled value is held while it equals the point's last event. A device that measures for each poll soon returns another value, which is measured, and whose repetitions still count.
+**The fix was undone.** It labelled a polled value as held while it equalled the point's last event. A second tester found that a poll nearly always does, so a sensor with events was never measured:
+an unreported opening raised no alarm, and a stopped voltmeter was believed. That silent miss is worse than this flagged outage, so the bug is open again. A fix needs a reading that is measured, but does not count as a repetition.
 
-**Test.** `OutstationTest.PolledValueIsHeldWhileItRepeatsTheLastEvent`.
-
-**Cost.** A sensor that stops directly after an event stays held instead of becoming frozen, as it does between polls. A new connection knows no event until the next.
+**Test.** `OutstationTest.PollInEachPeriodMeasuresAValueThatChangesInEach` guards against that attempt.

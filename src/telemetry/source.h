@@ -63,7 +63,6 @@ struct Message {
   std::optional<Milliseconds> max_age;  // when it was read, including that latency
   Milliseconds round_trip{};            // of an outstation's link
   bool has_fast_clock = false;          // that outstation's time tags have been ahead
-  bool repeats_event = false;           // it is polled, and has the value of its point's last event
   bool is_unsynchronized = false;       // the device states that its clock may be wrong
   bool is_audited = false;              // it was not delivered live; see mqtt/retained_audit.h
   bool repeats_payload = false;         // it is audited, and equals a recent message

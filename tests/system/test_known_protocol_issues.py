@@ -42,11 +42,6 @@ def test_later_switching_over_an_asymmetric_link_is_flagged(gridse_binary):
     run_disabled_test(gridse_binary.with_name("telemetry_test"), name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K340: polled values that have events are held")
-def test_poll_measures_a_value_that_has_events(gridse_binary):
-    run_disabled_test(gridse_binary.with_name("telemetry_test"), "PollInEachPeriodMeasuresAValueThatChangesInEach")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K341: a gateway reads only its own areas' verdicts")
 def test_upgrade_keeps_the_verdicts_of_a_stream_that_spans_areas(gridse_binary):
     run_disabled_test(gridse_binary.with_name("api_test"), "VerdictsOfASharedStreamAreRestoredFromTheNewestEstimate")

@@ -17,8 +17,6 @@ void date_measurement(const Message& message, const SourceConfig& config, const 
   if (tag_ms) delivery.occurrence = {*tag_ms, *tag_ms};
   delivery.oldest_snapshot_id =
       timing.get_next_snapshot_id(delivery.arrival.latest_ms - (message.round_trip + config.tolerance).count() - 1);
-  // A concentrator answers a poll with the last reported value, which the true one may have left within the deadband.
-  if (message.repeats_event) return;
   const TimeRange time = tag_ms && config.time_source == TimeSource::kDevice ? *delivery.occurrence : delivery.arrival;
   const std::int64_t snapshot_id = timing.get_nearest_snapshot_id(time.latest_ms);
   const auto is_near = [&](std::int64_t time_ms) {

@@ -172,9 +172,7 @@ void Master::handle_value(Value value) {
     point.polled_count = poll_count_;
     // The outstation may have read it before that event. If it has changed again, another event follows.
     if (poll_ && point.event_count == poll_count_ && !has_missed_events_) return;
-    if (value.number != point.event_number) point.event_number.reset();
   } else {
-    point.event_number = value.number;
     point.event_count = poll_count_;
     point.event_time_ms = time_ms_;
     // The topology log takes a state once it is known to have outlasted the previous report.
@@ -185,9 +183,6 @@ void Master::handle_value(Value value) {
   add_message(std::move(value.address), value.kind, value.number,
               is_event ? progress_time_ms_ + 1 : last_poll_time_ms_);
   messages_.back().time_ms = tag_ms;
-  // A poll directly after an event may be measured for the same snapshot.
-  messages_.back().repeats_event =
-      point.event_number && Milliseconds(time_ms_ - point.event_time_ms) > 2 * timing_.tolerance;
 }
 
 void Master::add_message(std::string address, SampleKind kind, std::optional<double> number,

@@ -56,8 +56,6 @@ class Master final : private SessionListener {
     std::uint64_t polled_count = 0;
     std::uint64_t event_count = 0;
     std::int64_t event_time_ms = 0;
-    // Of the last event, until a poll returns another.
-    std::optional<double> event_number;
     bool is_withdrawn = false;
   };
 

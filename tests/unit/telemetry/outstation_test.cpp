@@ -329,18 +329,6 @@ TEST_F(OutstationTest, PollAtEachSnapshotGivesMeasuredValues) {
   EXPECT_THAT(read_frame(6000), Pair(100, Origin::kMeasured));
 }
 
-TEST_F(OutstationTest, PolledValueIsHeldWhileItRepeatsTheLastEvent) {
-  options_.poll_interval = Milliseconds(1000);
-  start_gateways();
-  set_value_at(3000, kVoltageAddress, 101);
-  EXPECT_THAT(read_frame(4000), Pair(101, Origin::kHeld));
-  EXPECT_THAT(read_frame(6000), Pair(101, Origin::kHeld));
-  outstation_.values[kVoltageAddress] = 102;
-  EXPECT_THAT(read_frame(8000), Pair(102, Origin::kMeasured));
-  outstation_.values[kVoltageAddress] = 101;
-  EXPECT_THAT(read_frame(10'000), Pair(101, Origin::kMeasured));
-}
-
 TEST_F(OutstationTest, BacklogDelaysTheConfirmationAndIsNotMeasured) {
   start_gateways();
   advance_time(1700);
@@ -506,8 +494,8 @@ TEST_F(OutstationTest, DISABLED_ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHo
   EXPECT_NE(read_frame(6000).first, 90);
 }
 
-// K340. Calibration and the evidence of alarms use only measured values.
-TEST_F(OutstationTest, DISABLED_PollInEachPeriodMeasuresAValueThatChangesInEach) {
+// Calibration and the evidence of alarms use only measured values.
+TEST_F(OutstationTest, PollInEachPeriodMeasuresAValueThatChangesInEach) {
   options_.poll_interval = Milliseconds(2000);
   start_gateways();
   for (int index = 0; index < 4; ++index) {
