@@ -6,6 +6,6 @@
 
 **Cause.** The handler parsed it before it returned a future, and the limit counts only pending futures.
 
-**Fix.** The background task parses it. So a malformed request for an estimate that does not exist now gets that error first.
+**Fix.** A background task parses it, before the estimate is read. The first fix parsed it in the study's own task, so a malformed request for an unknown estimate got 404; `test_invalid_requests_cost_no_snapshot` found that.
 
 **Test.** `RouteLimitsTest.MalformedStudiesCountTowardTheLimit`.

@@ -39,24 +39,27 @@ Future<net::SharedBytes> run_study_task(Services& services, const std::shared_pt
 Future<net::HttpResponse> post_study(Services& services, const std::shared_ptr<StudyRunner>& runner,
                                      const Request& request) {
   const ReportFormat format = negotiate_format(request.message.headers);
-  const auto encode_study = [format, body = request.message.body, table_name = request.find_text("table")](
-                                const alarms::Settings& settings, const protocol::Publication& publication,
-                                const StudySources& sources) {
+  const auto encode_study = [format, table_name = request.find_text("table")](
+                                const std::string& update_json, const alarms::Settings& settings,
+                                const protocol::Publication& publication, const StudySources& sources) {
     const grid::ElementIndex& index = *sources.model->index;
-    const study::Update update = study::parse_update(study::extract_update_json(*body), sources.model->network, index);
+    const study::Update update = study::parse_update(update_json, sources.model->network, index);
     const study::BaseCase base = sources.build_base_case();
     Report report{{{"snapshot_id", publication.snapshot_id()}, {"topology_version", publication.topology_version()}}};
     add_study(sources.estimate, base, index, study::run_study(base, index, update), settings, report);
     if (table_name) report.tables = {report.get_table(*table_name)};
     return format.encode_report(report);
   };
-  const auto start_study = [&services, runner, request, encode_study](const alarms::StoredState& stored) {
-    return run_study_task(services, runner, request,
-                          std::bind_front(encode_study, alarms::complete_settings(stored.state.settings())));
+  const auto start_study = [&services, runner, request, encode_study](const std::string& update_json) {
+    return services.alarm_store.read_state(alarms::kSettingsKey, alarms::Consistency::kLinearizable)
+        .then([=, &services](const alarms::StoredState& stored) {
+          const alarms::Settings settings = alarms::complete_settings(stored.state.settings());
+          return run_study_task(services, runner, request, std::bind_front(encode_study, update_json, settings));
+        });
   };
-  return respond_with_body(
-      services.alarm_store.read_state(alarms::kSettingsKey, alarms::Consistency::kLinearizable).then(start_study),
-      format.media_type);
+  // Parsing precedes the reads, so that a malformed body is rejected whichever estimate the request names.
+  const auto parse_body = [body = request.message.body] { return study::extract_update_json(*body); };
+  return respond_with_body(services.reader.bulk_tasks.run_task(parse_body).then(start_study), format.media_type);
 }
 
 Future<net::HttpResponse> get_fitted_network(Services& services, const std::shared_ptr<StudyRunner>& runner,
