@@ -151,6 +151,10 @@ void configure_replay(CLI::App& command) {
                   "Most frames in one request, as from a data concentrator")
       ->check(CLI::Range(std::size_t{1}, api::kMaxFramesPerBatch))
       ->capture_default_str();
+  command
+      .add_flag("--declare-failed-streams", options.declares_failed_streams,
+                "Report each stream that sends no frame, so that its snapshot does not wait for it")
+      ->excludes("--telemetry");
   add_choice_option(command, "--estimates", options.estimate_format, formats, "Format of the estimates read");
   command.add_flag("--allow-unobservable", options.hit_criteria.allow_unobservable,
                    "Count a snapshot as a hit even if it has unobservable buses");

@@ -2,6 +2,8 @@
 
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
+#include <ranges>
+#include <set>
 
 #include "wire/frame_batch.h"
 
@@ -26,7 +28,31 @@ std::vector<FrameRequest> make_frame_requests(std::vector<synthetic::EncodedFram
          ++frame) {
       api::append_batched_frame(batch, {frame->stream, *frame->body});
     }
-    requests.push_back({client, delay, "streams", net::share_bytes(std::move(batch))});
+    requests.push_back({client, delay, kBatchPath, net::share_bytes(std::move(batch))});
+  }
+  return requests;
+}
+
+std::vector<FrameRequest> make_failure_requests(std::span<const synthetic::EncodedFrame> frames,
+                                                const FrameDelays& delays, const RoutedClient& routed_client) {
+  std::set<std::string_view> sent_streams;
+  for (const synthetic::EncodedFrame& frame : frames) {
+    if (delays.contains(frame.stream)) sent_streams.insert(frame.stream);
+  }
+  std::map<HedgedClient*, std::vector<std::string_view>> failed_streams;
+  for (const auto& [stream, client] : routed_client.get_frame_clients()) {
+    if (!sent_streams.contains(stream)) failed_streams[client].push_back(stream);
+  }
+  std::vector<FrameRequest> requests;
+  for (const auto& [client, streams] : failed_streams) {
+    for (std::size_t first = 0; first < streams.size(); first += api::kMaxFramesPerBatch) {
+      std::string batch;
+      for (const std::string_view stream :
+           std::span(streams).subspan(first) | std::views::take(api::kMaxFramesPerBatch)) {
+        api::append_batched_frame(batch, {.stream = stream, .has_failed = true});
+      }
+      requests.push_back({client, {}, kBatchPath, net::share_bytes(std::move(batch))});
+    }
   }
   return requests;
 }

@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <boost/range/algorithm_ext/push_back.hpp>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -201,9 +202,10 @@ class Replayer {
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
-      snapshot.requests =
-          make_frame_requests(synthetic::encode_frames(catalog_, scenario.sensors, options_.frame_format), delays,
-                              options_.frames_per_request, *routed_client_);
+      std::vector frames = synthetic::encode_frames(catalog_, scenario.sensors, options_.frame_format);
+      if (options_.declares_failed_streams) snapshot.requests = make_failure_requests(frames, delays, *routed_client_);
+      boost::push_back(snapshot.requests,
+                       make_frame_requests(std::move(frames), delays, options_.frames_per_request, *routed_client_));
     }
     return snapshot;
   }
@@ -317,7 +319,7 @@ class Replayer {
   }
 
   void send_frames(std::uint64_t index, const FrameRequest& request, std::size_t request_count) {
-    const bool is_json = options_.frame_format == WireFormat::kJson && options_.frames_per_request == 1;
+    const bool is_json = options_.frame_format == WireFormat::kJson && request.path != kBatchPath;
     request.client->send_request(
         {.method = "POST",
          .target = fmt::format("/v1/snapshots/{}/{}", get_snapshot_id(index), request.path),

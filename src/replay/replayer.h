@@ -24,6 +24,7 @@ struct ReplayOptions {
   WireFormat frame_format = WireFormat::kBinary;
   std::size_t frames_per_request = 1;
   StreamTiming stream_timing;  // of HTTP frames
+  bool declares_failed_streams = false;
   WireFormat estimate_format = WireFormat::kBinary;
   // How long before its first snapshot a topology change is sent; negative for a change while that snapshot is in
   // flight. Its magnitude must be below the period.

@@ -20,6 +20,7 @@ class RoutedClient {
   void open_connections(const std::function<void()>& on_finished);
 
   HedgedClient& get_frame_client(const std::string& stream) { return *frame_clients_.at(stream); }
+  [[nodiscard]] const std::map<std::string, HedgedClient*>& get_frame_clients() const { return frame_clients_; }
 
   // Waits for the snapshot's outcome with each read query of each route, so `on_result` is called get_read_count()
   // times.

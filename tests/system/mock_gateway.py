@@ -47,6 +47,7 @@ class MockGateway(ThreadingHTTPServer):
         self.cluster = cluster
         self.frames = {}  # body by (snapshot ID, stream)
         self.frame_delays_ms = {}  # by stream, of its last frame
+        self.batches = []  # bodies
         self.frame_status = 202
         self.is_available = True
         self.response_delay_s = 0
@@ -60,6 +61,9 @@ class MockGateway(ThreadingHTTPServer):
         if match := re.fullmatch(r"/v1/snapshots/(\d+)/streams/(.+)", path):
             self.frames[int(match[1]), match[2]] = body
             self.frame_delays_ms[match[2]] = 1000 * time.time() - int(match[1])
+            return self.frame_status, {}
+        if re.fullmatch(r"/v1/snapshots/\d+/streams", path):
+            self.batches.append(body)
             return self.frame_status, {}
         if path == "/v1/topology/changes":
             change = json.loads(body)

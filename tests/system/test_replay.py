@@ -103,6 +103,16 @@ def test_streams_are_delayed_or_dead_by_pattern(run_replay, mock_cluster, gatewa
     assert all(delay_ms > (299 if stream.endswith("-meters") else 99) for stream, delay_ms in delays_ms.items())
 
 
+def test_streams_without_a_frame_are_declared_as_failed(run_replay, mock_cluster, gateways, dataset):
+    mock_cluster.estimate_delay_s = 0.5
+    failures = ["--dead-streams", "Almora-F02-*", "--stream-dropout", 0.5, "--declare-failed-streams"]
+    run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, *failures)
+    streams = json.loads((dataset / "input.json").read_text())["gridse"]["streams"]
+    unsent_streams = streams.keys() - gateways[0].frame_delays_ms.keys()
+    assert {"Almora-F02-meters"} < unsent_streams < streams.keys()
+    assert gateways[0].batches == ["".join(f"- {stream}\n" for stream in sorted(unsent_streams)).encode()]
+
+
 @pytest.mark.parametrize(("dead_pattern", "hit_count"), [("Belvara-*", 1), ("Belvara-*-meters", 0)])
 def test_withheld_zone_is_a_miss_unless_none_of_its_readings_was_sent(
     run_replay, mock_cluster, dataset, dead_pattern, hit_count
