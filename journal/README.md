@@ -135,7 +135,8 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Why a worker costs more than the offline estimator](worker-cost.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
 - [The cost of the whole cluster](whole-cluster-cost.md)
-- [Where the time goes](where-the-time-goes.md) [One-core machines](one-core-machines.md).
+- [Where the time goes](where-the-time-goes.md)
+- [One-core machines](one-core-machines.md)
 - [The figures of 0.4.0](figures-of-0.4.md)
 - [Review of planning per area](limits-review.md)
 - [Review of the calibration's areas, and of early planning](calibration-areas-review.md)

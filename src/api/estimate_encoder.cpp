@@ -139,6 +139,16 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
   return find_or_encode(publication, query, if_superseded);
 }
 
+void EstimateEncoder::record_publication(const protocol::Publication& publication) {
+  if (publication.snapshot_id() <= published_snapshot_id_) return;
+  published_snapshot_id_ = publication.snapshot_id();
+  std::vector<Future<std::monostate>> encodings;
+  for (const auto& [query, end] : urgent_encodings_) encodings.push_back(end);
+  protocol::join_futures(encodings).on_ready([this, snapshot_id = published_snapshot_id_](const auto&) {
+    reader_.background_window.record_delivery(snapshot_id);
+  });
+}
+
 void EstimateEncoder::record_query(protocol::SnapshotId snapshot_id, const EstimateQuery& query) {
   if (is_standard(query) || (is_live(snapshot_id) && live_queries_.size() < kPrefetchedQueryLimit)) {
     live_queries_[format_query(query)] = {query, reader_.environment.get_monotonic_time()};

@@ -61,9 +61,7 @@ class EstimateEncoder {
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query,
                                            IfSuperseded if_superseded);
   // `publication` must be committed.
-  void record_publication(const protocol::Publication& publication) {
-    published_snapshot_id_ = std::max(published_snapshot_id_, publication.snapshot_id());
-  }
+  void record_publication(const protocol::Publication& publication);
   [[nodiscard]] bool is_superseded(const protocol::Publication& publication) const {
     return publication.snapshot_id() < published_snapshot_id_;
   }

@@ -2,8 +2,9 @@
 
 // Decides when a background task may start. Its thread has a low priority, but on a saturated core the kernel can still
 // give it most of the time (journal/gateway-cost.md). So once such a task has delayed the main thread, none starts
-// between a snapshot's time and the usual delivery of its estimate.
+// between a snapshot's time and the usual delivery of its estimate. A response starts earlier if that delivery does.
 
+#include "cluster/cluster.h"
 #include "cluster/environment.h"
 #include "cluster/future.h"
 
@@ -17,8 +18,18 @@ class BackgroundWindow {
   [[nodiscard]] Duration compute_wait(bool is_response) const {
     const Duration delivery_time = std::min(period_ / 2, kLongestDeliveryTime);
     const Duration pause = delivery_time + (is_response ? delivery_time / 2 : Duration(0));
-    const Duration wait = (delivery_time - (Duration(environment_.get_wall_time_ms()) % period_) + period_) % period_;
+    const Duration wall_time(environment_.get_wall_time_ms());
+    if (is_response && wall_time < Duration(delivered_snapshot_id_) + delivery_time) return Duration(0);
+    const Duration wait = (delivery_time - (wall_time % period_) + period_) % period_;
     return environment_.get_monotonic_time() < restriction_end_ && wait <= pause ? wait : Duration(0);
+  }
+
+  void add_delivery_listener(Callback listener) { delivery_listeners_.push_back(std::move(listener)); }
+
+  // The estimate of `snapshot_id` is published, and its standard responses are encoded.
+  void record_delivery(SnapshotId snapshot_id) {
+    delivered_snapshot_id_ = std::max(delivered_snapshot_id_, snapshot_id);
+    for (const Callback& listener : delivery_listeners_) listener();
   }
 
   // Measures the delay of the main thread until `completion` is ready.
@@ -42,6 +53,8 @@ class BackgroundWindow {
   Environment& environment_;
   Duration period_;
   Duration restriction_end_{};  // monotonic
+  SnapshotId delivered_snapshot_id_ = 0;
+  std::vector<Callback> delivery_listeners_;
 };
 
 }  // namespace gridse::protocol

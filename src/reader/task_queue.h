@@ -30,7 +30,9 @@ class TaskQueue {
         threads_(threads),
         window_(window),
         idle_thread_count_(thread_limit),
-        response_task_limit_(thread_limit - reserved_thread_count) {}
+        response_task_limit_(thread_limit - reserved_thread_count) {
+    if (window != nullptr) window->add_delivery_listener([this] { start_waiting_tasks(); });
+  }
 
   // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
   template <typename Task, typename Result = std::invoke_result_t<Task>>
@@ -91,13 +93,17 @@ class TaskQueue {
     });
   }
 
+  void start_waiting_tasks() {
+    for (int remaining_count = idle_thread_count_; remaining_count > 0; --remaining_count) {
+      start_next_task();
+    }
+  }
+
   void schedule_start(Duration delay) {
     if (!std::exchange(is_start_scheduled_, true)) {
       environment_.set_timer(delay, [this] {
         is_start_scheduled_ = false;
-        for (int remaining_count = idle_thread_count_; remaining_count > 0; --remaining_count) {
-          start_next_task();
-        }
+        start_waiting_tasks();
       });
     }
   }

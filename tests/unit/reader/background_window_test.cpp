@@ -40,5 +40,23 @@ TEST_F(BackgroundWindowTest, CustomResponsesFollowTheDeliveryOnlyWhileTheyDelayT
   node.kill();
 }
 
+TEST_F(BackgroundWindowTest, DeferredResponseStartsWhenTheEstimateIsDelivered) {
+  run_task_at_snapshot(ReadTaskPriority::kCustomResponse);
+  node.pause();
+  simulation.run_for(kPeriod / 10);
+  node.resume();
+
+  simulation.run_for(kPeriod - get_phase());
+  const SnapshotId snapshot_id = node.get_wall_time_ms();
+  const Future<bool> result = tasks.run_task([] { return true; }, ReadTaskPriority::kCustomResponse);
+  window.record_delivery(snapshot_id - kPeriod.count());
+  simulation.run_for(kPeriod / 5);
+  EXPECT_FALSE(result.is_ready());
+  window.record_delivery(snapshot_id);
+  EXPECT_TRUE(simulation.run_until([&] { return result.is_ready(); }, kPeriod / 10));
+  EXPECT_GE(run_task_at_snapshot(ReadTaskPriority::kCustomResponse), kPeriod / 2);
+  node.kill();
+}
+
 }  // namespace
 }  // namespace gridse::protocol
