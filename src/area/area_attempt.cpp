@@ -64,6 +64,7 @@ OfferStatus AreaAttempt::assess_gaps() const {
     }
   }
   status.set_is_better_known(lacks_known_frame());
+  status.set_has_conflict(!inputs_.slots.get_conflicting_streams().empty());
   status.set_confirmation(status.stale_zone_count() == 0 && inputs_.has_registry_quorum ? OfferStatus::REGISTRIES
                                                                                         : OfferStatus::TWINS);
   return status;

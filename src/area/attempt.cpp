@@ -42,11 +42,12 @@ std::optional<RangeResult> Attempt::serve_request(const RangeRequest& request) {
                                   }));
     }
   }
-  if (!descent.is_durable || !descent.has_streams) {
+  if (!descent.draft || !descent.is_durable || (descent.is_confirmed && !descent.has_streams)) {
     return std::nullopt;
   }
-  *result.mutable_certificate() = descent.draft.value().certificate;
-  return result;
+  *result.mutable_certificate() = descent.draft->certificate;
+  const bool has_streams = descent.has_streams || add_streams(*result.mutable_certificate()->mutable_manifest());
+  return has_streams ? std::optional(std::move(result)) : std::nullopt;
 }
 
 std::shared_ptr<const Attempt::Reduced> Attempt::find_or_start_reduction(const std::vector<Id>& stale_bus_ids) {
@@ -100,6 +101,9 @@ void Attempt::start_expansion(const RangeRequest& request, const std::vector<Id>
 }
 
 bool Attempt::advance_descent(Descent& descent) {
+  if (descent.is_confirmed && descent.draft && descent.draft->is_predicted) {
+    descent.draft.reset();
+  }
   const bool has_draft = descent.draft.has_value();
   if (descent.solution && !has_draft) {
     descent.draft = collect_results(*descent.solution, !descent.is_confirmed);

@@ -3,7 +3,7 @@
 // One fixed selection of a range's children, and the arithmetic on it. Below the root it reduces their factors and
 // expands the parent's corrections. At the root it solves. A subclass exchanges factors and results with the children.
 //
-// A speculative solve writes its shards and the areas' manifests, but has no certificate until it is confirmed.
+// A speculative solve writes its shards and the areas' manifests, and predicts the certificate.
 
 #include "area/round_context.h"
 

@@ -38,7 +38,8 @@ void ChildLink::add_message(const std::string& sender, const RangeMessage& messa
   if (message.has_report()) {
     add_report(message, state);
   } else if (message.has_accepted_request_digest()) {
-    requests_[message.accepted_request_digest()].acceptance_times_ms[sender] = state.message_time_ms;
+    SentRequest& sent = requests_[message.accepted_request_digest()];
+    sent.acceptance_times_ms[sender] = sent.last_acceptance_time_ms = state.message_time_ms;
   } else if (message.topology_version() == round_.topology.version || !message.result().has_certificate()) {
     add_result(sender, message.result());
   }
@@ -102,12 +103,17 @@ void ChildLink::send_request(const RangeRequest& request, const std::vector<std:
     *message.mutable_request() = request;
     round_.send_message(range_, std::move(message), hosts);
   }
-  round_.schedule_advance(round_.get_resend_interval());
+  round_.schedule_advance(round_.get_response_timeout());
+}
+
+const ChildLink::Answer* ChildLink::find_answer(const RangeRequest& request) const {
+  const auto entry = requests_.find(compute_request_digest(request));
+  return entry != requests_.end() && entry->second.answer ? &*entry->second.answer : nullptr;
 }
 
 const ChildLink::Answer* ChildLink::find_or_request(const RangeOffer& offer, const RangeRequest& request) {
   SentRequest& sent = requests_[compute_request_digest(request)];
-  if (sent.answer || (sent.is_sent() && (!sent.request.is_speculative() || request.is_speculative()))) {
+  if (sent.answer || sent.is_sent()) {
     return sent.answer ? &*sent.answer : nullptr;
   }
   sent.request = request;
@@ -131,22 +137,26 @@ bool ChildLink::is_superseded(const Digest& offer_digest) const {
   const std::vector<const RangeOffer*> offers = list_current_offers();
   const OfferStatus* status = find_status(offer_digest);
   const bool is_speculative = std::ranges::count(list_speculative_offers(), offer_digest, &RangeOffer::digest) > 0;
-  return !is_speculative && !offers.empty() && std::ranges::all_of(offers, [&](const RangeOffer* offer) {
-    return offer->digest() != offer_digest && (status == nullptr || get_gaps(offer->status()) <= get_gaps(*status));
-  });
+  return !is_speculative && (status == nullptr || std::ranges::all_of(offers, [&](const RangeOffer* offer) {
+                               return offer->digest() != offer_digest && get_gaps(offer->status()) <= get_gaps(*status);
+                             }));
+}
+
+// A working host repeats its acceptance twice per resend interval. The work itself takes longer with each level below.
+std::int64_t ChildLink::compute_timeout_ms(std::int64_t request_time_ms, std::int64_t acceptance_time_ms) const {
+  const std::int64_t timeout_ms = round_.get_response_timeout().count();
+  return std::min(request_time_ms + (count_levels(range_) * timeout_ms),
+                  std::max(request_time_ms, acceptance_time_ms) + timeout_ms);
 }
 
 // A host that has accepted the request recently does not get it again, because its answer may be in flight.
 void ChildLink::repeat_request_if_due(SentRequest& sent) {
-  const Duration interval = round_.get_resend_interval();
+  const Duration interval = round_.get_response_timeout();
   std::int64_t due_time_ms = sent.last_time_ms + interval.count();
   if (sent.partner && !sent.acceptance_times_ms.contains(*sent.partner)) {
     due_time_ms = sent.last_time_ms + round_.get_hedge_delay().count();
   } else if (sent.partner) {
-    // A working partner repeats its acceptance twice per interval.
-    const std::int64_t acceptance_time_ms = std::max(sent.last_time_ms, sent.acceptance_times_ms.at(*sent.partner));
-    due_time_ms =
-        std::min(sent.last_time_ms + (count_levels(range_) * interval).count(), acceptance_time_ms + interval.count());
+    due_time_ms = compute_timeout_ms(sent.last_time_ms, sent.acceptance_times_ms.at(*sent.partner));
   }
   if (!round_.check_time_reached(due_time_ms)) {
     return;
@@ -164,7 +174,6 @@ void ChildLink::repeat_request_if_due(SentRequest& sent) {
 
 // An area without any frame learns of the snapshot only from its parent. The others report by themselves.
 void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
-  const std::int64_t interval_ms = round_.get_resend_interval().count();
   for (auto& [digest, sent] : requests_) {
     if (sent.awaits_answer() && (!sent.request.solve_digest().empty() || !is_superseded(sent.request.offer_digest()))) {
       repeat_request_if_due(sent);
@@ -178,8 +187,8 @@ void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   if (conflicts.empty() && !is_silent) {
     return;
   }
-  const std::int64_t due_time_ms =
-      poll_time_ms_ ? *poll_time_ms_ + interval_ms : round_.adoption_time_ms + (interval_ms / 6);
+  const std::int64_t due_time_ms = poll_time_ms_ ? *poll_time_ms_ + round_.get_response_timeout().count()
+                                                 : round_.adoption_time_ms + (round_.get_resend_interval() / 6).count();
   const bool is_due = round_.check_time_reached(due_time_ms);
   if (is_due && unanswered_poll_count_++ == kUnansweredPollLimit) {
     is_substituted_ = std::ranges::count(list_hosts(), round_.host.environment.get_node_name()) == 0;
@@ -233,7 +242,7 @@ bool ChildLink::is_overdue(const Digest& offer_digest) const {
   return std::ranges::any_of(requests_, [&](const auto& entry) {
     const SentRequest& sent = entry.second;
     return sent.awaits_answer() && sent.request.offer_digest() == offer_digest &&
-           Duration(round_.host.get_time_ms() - sent.first_time_ms) >= round_.get_resend_interval();
+           round_.host.get_time_ms() >= compute_timeout_ms(sent.first_time_ms, sent.last_acceptance_time_ms);
   });
 }
 

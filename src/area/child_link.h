@@ -28,9 +28,10 @@ class ChildLink {
   // After a change of the topology. It keeps the factors, which depend only on their offers.
   void clear_requests();
 
-  // Sends a request for `offer` at the first call, unless its answer is pushed, and when it is no longer speculative.
-  // Returns nullptr until a host has answered.
+  // Sends a request for `offer` at the first call, unless its answer is pushed. Both return nullptr until a host has
+  // answered.
   const Answer* find_or_request(const RangeOffer& offer, const RangeRequest& request);
+  [[nodiscard]] const Answer* find_answer(const RangeRequest& request) const;
   // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
   void send_due_requests(const Fingerprints& eligible_frames);
 
@@ -40,7 +41,7 @@ class ChildLink {
   [[nodiscard]] std::vector<const RangeOffer*> list_speculative_offers() const;
   // Returns the best status that any host reports for the offer, or nullptr if none has it.
   [[nodiscard]] const OfferStatus* find_status(const Digest& offer_digest) const;
-  // Whether a request for the offer has been unanswered for a resend interval.
+  // Whether a request for the offer is unanswered after its timeout.
   [[nodiscard]] bool is_overdue(const Digest& offer_digest) const;
   // Whether any host has sent a message recently.
   [[nodiscard]] bool is_alive() const;
@@ -60,6 +61,7 @@ class ChildLink {
     // Cluster times.
     std::int64_t first_time_ms = 0;
     std::int64_t last_time_ms = 0;
+    std::int64_t last_acceptance_time_ms = 0;
     std::optional<Answer> answer;
     // Set while no other host has been asked.
     std::optional<std::string> partner;
@@ -78,7 +80,9 @@ class ChildLink {
   }
   [[nodiscard]] std::vector<std::string> list_recipients() const;
   void send_request(const RangeRequest& request, const std::vector<std::string>& hosts) const;
-  // Whether each host has moved on to an offer that is no worse.
+  // Returns the cluster time at which a request counts as lost.
+  [[nodiscard]] std::int64_t compute_timeout_ms(std::int64_t request_time_ms, std::int64_t acceptance_time_ms) const;
+  // Whether each host has withdrawn the offer, or has moved on to one that is no worse.
   [[nodiscard]] bool is_superseded(const Digest& offer_digest) const;
   void repeat_request_if_due(SentRequest& sent);
 

@@ -31,7 +31,9 @@ std::optional<estimation::BorderFactor> try_decode_factor(const std::string& wor
 FactorSlots::Stream& FactorSlots::record_frame(Index stream, std::uint64_t fingerprint) {
   Stream& entry = streams_[stream];
   entry.first_fingerprint = entry.first_fingerprint.value_or(fingerprint);
-  entry.has_conflict |= entry.first_fingerprint != fingerprint;
+  if (entry.first_fingerprint != fingerprint) {
+    conflicting_streams_.insert(stream);
+  }
   return entry;
 }
 
@@ -153,16 +155,6 @@ std::set<std::string> FactorSlots::get_gateways(Index stream) const {
     }
   }
   return gateways;
-}
-
-StreamSet FactorSlots::get_conflicting_streams() const {
-  StreamSet conflicting_streams;
-  for (const auto& [stream, entry] : streams_) {
-    if (entry.has_conflict) {
-      conflicting_streams.insert(stream);
-    }
-  }
-  return conflicting_streams;
 }
 
 bool FactorSlots::is_eligible(const FactorReport& report) const {

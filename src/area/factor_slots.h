@@ -57,7 +57,7 @@ class FactorSlots {
   // Whether `factor` includes every stream of `feeder` for which any gateway has announced a frame.
   [[nodiscard]] bool has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const;
   [[nodiscard]] std::set<std::string> get_gateways(Index stream) const;
-  [[nodiscard]] StreamSet get_conflicting_streams() const;
+  [[nodiscard]] const StreamSet& get_conflicting_streams() const { return conflicting_streams_; }
   [[nodiscard]] std::ptrdiff_t get_slot_count() const { return std::ssize(slots_); }
 
  private:
@@ -67,7 +67,6 @@ class FactorSlots {
     std::optional<std::uint64_t> first_fingerprint;
     // The smallest that occurs in a factor of the topology version.
     std::uint64_t eligible_fingerprint = std::numeric_limits<std::uint64_t>::max();
-    bool has_conflict = false;
   };
 
   Stream& record_frame(Index stream, std::uint64_t fingerprint);
@@ -75,6 +74,7 @@ class FactorSlots {
   [[nodiscard]] bool is_eligible(const FactorReport& report) const;
 
   std::unordered_map<Index, Stream> streams_;
+  StreamSet conflicting_streams_;
   std::vector<std::string> notice_senders_;
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;

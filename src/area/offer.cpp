@@ -84,7 +84,7 @@ FrameList make_frame_list(const Fingerprints& fingerprints) {
 
 Digest compute_request_digest(const RangeRequest& request) {
   return compute_digest(request.offer_digest() + fmt::format("[{}]", fmt::join(request.stale_bus_ids(), " ")) +
-                        request.solve_digest());
+                        request.solve_digest() + (request.is_speculative() ? "?" : ""));
 }
 
 void merge_certificate(const RangeCertificate& part, RangeCertificate& whole) {

@@ -66,12 +66,14 @@ OfferStatus RegionAttempt::get_child_status(std::size_t child) const {
 OfferStatus RegionAttempt::assess_gaps() const {
   OfferStatus sum;
   sum.set_confirmation(OfferStatus::REGISTRIES);
+  sum.set_has_conflict(!inputs_.conflicting_streams.empty());
   for (std::size_t child = 0; child < offers_.size(); ++child) {
     const OfferStatus status = get_child_status(child);
     add_gaps(get_gaps(status), sum);
     sum.set_zone_count(sum.zone_count() + status.zone_count());
     sum.set_slice_count(sum.slice_count() + status.slice_count());
     sum.set_is_better_known(sum.is_better_known() || status.is_better_known());
+    sum.set_has_conflict(sum.has_conflict() || status.has_conflict());
     sum.set_confirmation(std::min(sum.confirmation(), status.confirmation()));
   }
   return sum;
@@ -101,6 +103,21 @@ std::optional<ChildFactors> RegionAttempt::collect_factors(const std::vector<Id>
   return std::ranges::count(factors, nullptr) == 0 ? std::optional(std::move(factors)) : std::nullopt;
 }
 
+// Only a frame that the offer lacks, or a conflict, changes the lists of streams in a certificate.
+const ChildLink::Answer* RegionAttempt::find_or_request_certificate(std::size_t child, RangeRequest& request,
+                                                                    bool is_speculative) {
+  ChildLink& link = inputs_.children[child];
+  request.set_is_speculative(true);
+  if (const ChildLink::Answer* prediction = link.find_answer(request)) {
+    const OfferStatus* status = link.find_status(request.offer_digest());
+    if (is_speculative || (status != nullptr && !status->is_better_known() && !status->has_conflict())) {
+      return prediction;
+    }
+  }
+  request.set_is_speculative(is_speculative);
+  return link.find_or_request(offers_[child].value(), request);
+}
+
 std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bool is_speculative) {
   std::vector<RangeRequest>& requests = certificate_requests_[solution.solve_digest];
   if (requests.empty()) {
@@ -125,14 +142,13 @@ std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bo
     if (!offers_[child]) {
       certificates.push_back(add_stale_areas(link.get_range(), parts[child]) ? &parts[child].certificate : nullptr);
     } else {
-      requests[child].set_is_speculative(is_speculative);
-      const ChildLink::Answer* answer = link.find_or_request(*offers_[child], requests[child]);
+      const ChildLink::Answer* answer = find_or_request_certificate(child, requests[child], is_speculative);
       certificates.push_back(answer != nullptr ? &answer->result.certificate() : nullptr);
     }
     uncertified_count += certificates.back() == nullptr ? link.get_range().count : 0;
   }
   uncertified_area_count_ = uncertified_count;
-  if (is_speculative || uncertified_count > 0) {
+  if (uncertified_count > 0) {
     return std::nullopt;
   }
   record_child_result();
@@ -141,7 +157,7 @@ std::optional<Draft> RegionAttempt::collect_results(const Solution& solution, bo
     conflicts.mutable_manifest()->add_conflicting_streams(
         get_round().topology.directory->stream_names().at(static_cast<int>(stream)));
   }
-  Draft draft{std::move(conflicts)};
+  Draft draft{.certificate = std::move(conflicts), .is_predicted = is_speculative};
   BorderCheck border_check;
   for (std::size_t child = 0; child < offers_.size(); ++child) {
     merge_certificate(*certificates[child], draft.certificate);

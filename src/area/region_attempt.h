@@ -40,6 +40,8 @@ class RegionAttempt final : public Attempt {
 
   // By child: the request for its factor.
   [[nodiscard]] std::vector<RangeRequest> make_requests(const std::vector<Id>& stale_bus_ids) const;
+  // Returns nullptr until the child has sent it, or a prediction that still holds.
+  const ChildLink::Answer* find_or_request_certificate(std::size_t child, RangeRequest& request, bool is_speculative);
   // Returns false while a blob is loading.
   bool add_stale_areas(AreaRange range, Draft& draft) const;
 

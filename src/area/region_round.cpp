@@ -1,6 +1,23 @@
 #include "area/region_round.h"
 
 namespace gridse::protocol {
+namespace {
+
+bool has_selection(const RegionAttempt& attempt, std::span<const RangeOffer* const> offers) {
+  return std::ranges::equal(attempt.get_selection(), offers, [](const auto& selected, const RangeOffer* offer) {
+    return selected && offer != nullptr ? selected->digest() == offer->digest() : !selected && offer == nullptr;
+  });
+}
+
+OfferSelection copy_offers(std::span<const RangeOffer* const> offers) {
+  OfferSelection selection;
+  for (const RangeOffer* offer : offers) {
+    selection.push_back(offer != nullptr ? std::optional(*offer) : std::nullopt);
+  }
+  return selection;
+}
+
+}  // namespace
 
 RegionRound::RegionRound(HostContext& host, SnapshotId snapshot_id, TopologyVersion model_version, AreaRange range)
     : RangeRound(host, snapshot_id, model_version, range) {
@@ -77,55 +94,58 @@ void RegionRound::advance_selection() {
       add_eligible_frames(offer->shared_frames());
     }
   }
-  OfferSelection selection(inputs_.children.size());
+  OfferPointers offers(inputs_.children.size());
   bool is_due = true;
-  bool has_changed = attempts_.empty();
-  for (std::size_t child = 0; child < selection.size(); ++child) {
+  for (std::size_t child = 0; child < offers.size(); ++child) {
     inputs_.children[child].send_due_requests(inputs_.eligible_frames);
-    const RangeOffer* offer = select_offer(child);
-    if (offer != nullptr) {
-      selection[child] = *offer;
-    } else {
-      is_due &= check_wait_ended(inputs_.children[child]);
-    }
-    if (!attempts_.empty()) {
-      const std::optional<RangeOffer>& selected = attempts_.back().get_selection()[child];
-      has_changed |= (offer != nullptr ? offer->digest() : Digest()) != (selected ? selected->digest() : Digest());
-    }
+    offers[child] = select_offer(child);
+    is_due &= offers[child] != nullptr || check_wait_ended(inputs_.children[child]);
   }
-  if (!is_due && attempts_.empty() && speculative_attempts_.empty()) {
-    start_speculative_attempt(std::move(selection));
+  if (!is_due) {
+    if (attempts_.empty()) {
+      advance_speculation(std::move(offers));
+    }
     return;
   }
   // Each attempt repeats the downward pass of all areas, so it waits for the offers that change at about the same time.
-  if (!is_due || !has_changed || !round_.check_time_reached(next_attempt_time_ms_)) {
+  if (!attempts_.empty() &&
+      (has_selection(attempts_.back(), offers) || !round_.check_time_reached(next_attempt_time_ms_))) {
     return;
   }
+  OfferSelection selection = copy_offers(offers);
   if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
     select_attempt(attempts_, speculative_attempts_, std::move(offer), inputs_, std::move(selection));
     next_attempt_time_ms_ = round_.host.get_time_ms() + (round_.get_resend_interval() / 6).count();
   }
 }
 
-void RegionRound::start_speculative_attempt(OfferSelection selection) {
+void RegionRound::advance_speculation(OfferPointers offers) {
   Fingerprints eligible_frames = inputs_.eligible_frames;
-  for (std::size_t child = 0; child < selection.size(); ++child) {
-    if (selection[child]) {
+  for (std::size_t child = 0; child < offers.size(); ++child) {
+    if (offers[child] != nullptr) {
       continue;
     }
-    std::vector<const RangeOffer*> offers = inputs_.children[child].list_speculative_offers();
-    std::erase_if(offers, [&](const RangeOffer* offer) { return !is_eligible(*offer, eligible_frames); });
-    if (offers.empty()) {
+    std::vector<const RangeOffer*> candidates = inputs_.children[child].list_speculative_offers();
+    std::erase_if(candidates, [&](const RangeOffer* offer) { return !is_eligible(*offer, eligible_frames); });
+    if (candidates.empty()) {
       return;
     }
-    const RangeOffer* best = std::ranges::min(offers, {}, [](const RangeOffer* offer) {
+    offers[child] = std::ranges::min(candidates, {}, [](const RangeOffer* offer) {
       return std::pair(get_gaps(offer->status()), std::string_view(offer->digest()));
     });
-    add_fingerprints(best->shared_frames(), eligible_frames);
-    selection[child] = *best;
+    add_fingerprints(offers[child]->shared_frames(), eligible_frames);
   }
+  if (!speculative_attempts_.empty() &&
+      (has_selection(speculative_attempts_.front(), offers) || !round_.check_time_reached(next_attempt_time_ms_))) {
+    return;
+  }
+  OfferSelection selection = copy_offers(offers);
   if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
+    speculative_attempts_.clear();
     speculative_attempts_.emplace_back(round_, std::move(offer), inputs_, std::move(selection));
+    // Only the root's attempt writes shards.
+    next_attempt_time_ms_ =
+        round_.host.get_time_ms() + (round_.get_resend_interval() / (round_.is_root() ? 1 : 6)).count();
   }
 }
 

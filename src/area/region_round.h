@@ -20,6 +20,9 @@ class RegionRound final : public RangeRound {
   [[nodiscard]] bool has_unfinished_child() const override { return true; }
 
  private:
+  // By child. An entry is null if the child has no usable offer.
+  using OfferPointers = std::vector<const RangeOffer*>;
+
   bool adopt_topology() override;
   void advance_selection() override;
   [[nodiscard]] Attempt* find_speculative_attempt() override {
@@ -32,15 +35,15 @@ class RegionRound final : public RangeRound {
   const RangeOffer* select_offer(std::size_t child);
   // Whether a child without a usable offer is left out now.
   bool check_wait_ended(const ChildLink& link);
-  // Starts one if each child without an offer in `selection` has a speculative one.
-  void start_speculative_attempt(OfferSelection selection);
+  // Starts or replaces the speculative attempt if each child that `offers` lacks has a speculative offer.
+  void advance_speculation(OfferPointers offers);
 
   RegionInputs inputs_;
   std::list<RegionAttempt> attempts_;
   // At most one, and none after the first attempt.
   std::list<RegionAttempt> speculative_attempts_;
   bool has_reports_ = false;
-  // The cluster time before which no further attempt starts.
+  // The cluster time before which no attempt replaces another one of its kind.
   std::int64_t next_attempt_time_ms_ = 0;
 };
 

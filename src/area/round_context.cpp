@@ -45,7 +45,7 @@ void RoundContext::record_activity(Duration interval_limit) {
 // A long interval without activity was spent waiting for a source or a cutoff.
 void RoundContext::record_progress() {
   record_activity(get_resend_interval());
-  resend_time_ms = activity_time_ms + get_resend_interval().count();
+  resend_time_ms = activity_time_ms + get_response_timeout().count();
 }
 
 void RoundContext::set_shared_frames(Fingerprints fingerprints, RangeOffer& offer) const {

@@ -12,6 +12,8 @@ struct Draft {
   RangeCertificate certificate;
   std::vector<Blob> blobs;
   Digest solve_digest;
+  // It has the children's predictions, so the confirmation needs another draft.
+  bool is_predicted = false;
 };
 
 class RoundContext {
@@ -28,6 +30,10 @@ class RoundContext {
   bool check_time_reached(std::int64_t time_ms) { return host.check_time_reached(time_ms, get_trigger()); }
   [[nodiscard]] std::int64_t get_elapsed_ms() const { return host.get_time_ms() - snapshot_id; }
   [[nodiscard]] Duration get_resend_interval() const { return host.cluster.cutoffs.get_resend_interval(); }
+  // Before an unanswered request is repeated. At a short period, the resend interval can be less than a round trip.
+  [[nodiscard]] Duration get_response_timeout() const {
+    return std::max(get_resend_interval(), host.cluster.round_trip + (get_resend_interval() / 3));
+  }
   [[nodiscard]] std::int64_t get_factor_cutoff_time_ms() const;
   // For what a working host does at once.
   [[nodiscard]] Duration get_hedge_delay() const { return (get_resend_interval() / 6) + host.cluster.round_trip; }

@@ -14,6 +14,8 @@ NodeList select_twins(std::span<const NodeDescription> nodes, Index key, std::si
   for (const std::size_t index : select_area_gateways(nodes, key, twin_count)) {
     twins.push_back(&nodes[index]);
   }
+  // A node then has the same position in all of its sets, so its failure leaves the other position's tree whole.
+  std::ranges::sort(twins);
   return twins;
 }
 
@@ -46,12 +48,24 @@ NodeTree::NodeTree(const ClusterDescription& cluster)
       coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
       twin_count_(cluster.get_quorums().twin_count) {}
 
-// No two regions have a second child that starts at the same area.
+// The regions continue the areas' cycle through the twins, so the top ones get those with the fewest areas.
 const std::vector<std::string>& NodeTree::get_hosts(AreaRange range, Index area_count) const {
   if (range.count == area_count || !has_area_nodes()) {
     return coordinators_;
   }
-  return get_twins(range.count == 1 ? range.first : range.list_children()[1].first);
+  if (range.count == 1) {
+    return get_twins(range.first);
+  }
+  std::map<AreaRange, Index>& keys = region_keys_[area_count];
+  if (keys.empty()) {
+    for (const AreaRange region : list_ranges(area_count)) {
+      if (1 < region.count && region.count < area_count) {
+        keys.emplace(region, area_count + keys.size());
+      }
+    }
+  }
+  const auto key = keys.find(range);
+  return get_twins(key == keys.end() ? range.first : key->second);
 }
 
 const std::vector<std::string>& NodeTree::get_twins(Index key) const {

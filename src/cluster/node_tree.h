@@ -23,7 +23,7 @@ class NodeTree {
 
   // Without them, each coordinator runs every range and is the parent of every node.
   [[nodiscard]] bool has_area_nodes() const { return !area_nodes_.empty(); }
-  // The coordinators run the root. Each set of twins among the area nodes runs as many regions as areas at most.
+  // The coordinators run the root. No set of twins among the area nodes runs a second region before each has one.
   [[nodiscard]] const std::vector<std::string>& get_hosts(AreaRange range, Index area_count) const;
   // Returns the recipients of a node's heartbeats and reports.
   [[nodiscard]] std::vector<std::string> list_parents(const ClusterDescription& cluster, const std::string& name) const;
@@ -44,8 +44,9 @@ class NodeTree {
   std::vector<NodeDescription> area_nodes_;
   std::vector<std::string> coordinators_;
   std::size_t twin_count_;
-  // A cache of get_twins.
+  // A cache of get_twins, and one of its keys, by the number of areas.
   mutable std::map<Index, std::vector<std::string>> twins_;
+  mutable std::map<Index, std::map<AreaRange, Index>> region_keys_;
 };
 
 }  // namespace gridse::protocol

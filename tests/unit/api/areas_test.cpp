@@ -146,6 +146,21 @@ std::array<double, 3> find_peak_traffic(const std::map<std::string, Traffic>& tr
   return peaks;
 }
 
+TEST(AreasTest, RegionsHaveDifferentHostsAndEachHostHasOnePosition) {
+  for (const auto& [area_count, node_count] : {std::pair<Index, int>(25, 18), {100, 100}, {100, 200}}) {
+    const protocol::NodeTree tree(protocol::describe_test_cluster(protocol::kDefaultPeriod, 3, 2, 3, node_count));
+    std::set<std::string> region_hosts;
+    std::map<std::string, std::size_t> positions;
+    for (const protocol::AreaRange range : protocol::list_ranges(area_count)) {
+      for (std::size_t position = 0; const std::string& host : tree.get_hosts(range, area_count)) {
+        EXPECT_TRUE(range.count == 1 || region_hosts.insert(host).second) << host;
+        EXPECT_EQ(positions.try_emplace(host, position).first->second, position) << host;
+        ++position;
+      }
+    }
+  }
+}
+
 TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   constexpr int kAreaSize = 10'000;
   constexpr int kGrowth = 4;
@@ -219,8 +234,8 @@ TEST(AreasTest, AreasPartitionTheEstimateOfAnUndividedCluster) {
 }
 
 TEST(AreasTest, DuplicatedAndReorderedMessagesOfADeepTreeChangeNoBit) {
-  GeneratedCluster cluster(20, 3000);
-  ASSERT_GT(cluster.areas.size(), 16);
+  GeneratedCluster cluster(40, 3000);
+  ASSERT_GT(cluster.areas.size(), 4 * estimation::kAreaFanInLimit);
   const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "area=7").at("buses");
   std::minstd_rand random;
   cluster.simulation.get_fault_model().get_message_delays = [&](const auto&, const auto&, const auto&) {
@@ -293,6 +308,45 @@ TEST(AreasTest, SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCut
               testing::AllOf(testing::Ge(0), testing::Le(100)));
   EXPECT_EQ(cluster.count_stale_zones(snapshot_id), 0);
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+}
+
+// Calls `on_speculation` when a snapshot without a failed stream is finished except for its confirmation.
+Json run_speculative_snapshot(GeneratedCluster& cluster, const std::function<void(SnapshotId)>& on_speculation) {
+  cluster.publish_generated_snapshot();
+  cluster.failed_stream = cluster.areas.back().at("streams").back();
+  const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+  cluster.simulation.run_for(cluster.cluster.cutoffs.inputs - Duration(50));
+  on_speculation(snapshot_id);
+  return cluster.read_estimate(snapshot_id, "table=zones");
+}
+
+TEST(AreasTest, SpeculativeEstimateNeedsNoDiskAndNoCorrectionAfterTheInputCutoff) {
+  GeneratedCluster cluster(12, 3000);
+  int correction_count = 0;
+  const Json estimate = run_speculative_snapshot(cluster, [&](SnapshotId) {
+    cluster.simulation.get_fault_model().get_disk_duration = [](auto&&) { return Duration(600); };
+    cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const protocol::Envelope& message) {
+      correction_count += message.range().request().correction().empty() ? 0 : 1;
+      return std::vector{Duration(1)};
+    };
+  });
+  ASSERT_EQ(estimate.value("reason", ""), "");
+  EXPECT_EQ(estimate.at("missing_streams"), Json::array({cluster.failed_stream}));
+  EXPECT_EQ(correction_count, 0);
+}
+
+TEST(AreasTest, ConflictAfterASpeculativeAttemptIsNamed) {
+  GeneratedCluster cluster(12, 3000);
+  const Json& area = cluster.areas.front();
+  const std::string stream = area.at("streams").front();
+  const Json estimate = run_speculative_snapshot(cluster, [&](SnapshotId snapshot_id) {
+    cluster.start_request({"POST",
+                           fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream),
+                           {},
+                           net::share_bytes(grid::encode_binary_frame({}))},
+                          GeneratedCluster::get_gateway(area.at("gateways").front()));
+  });
+  EXPECT_EQ(estimate.at("conflicting_streams"), Json::array({stream}));
 }
 
 // Late frames delay the speculation, in their own snapshot and in the next.
@@ -380,8 +434,8 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
-// Each pair runs an area, and is the parent of gateways, workers and stores. The first is also the parent of eight
-// other area nodes, and the others also run the region above their area.
+// Each pair runs an area, and is the parent of gateways, workers and stores. The first two also run a region and are
+// the parents of eight other area nodes. The first one's region is above its area.
 TEST(AreasTest, RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching) {
   for (const int pair : {0, 1, 7}) {
     SCOPED_TRACE(pair);
