@@ -15,6 +15,7 @@ namespace {
 using protocol::AggregateState;
 using protocol::CommitRecord;
 using protocol::Duration;
+using protocol::SnapshotId;
 using protocol::UnavailableError;
 
 // Longer than a gateway needs for one interval.
@@ -25,6 +26,23 @@ constexpr int kLivePeriodCount = 2;
 
 protocol::RangeOperation make_state_read(Index area) {
   return {protocol::format_aggregate_key(protocol::kAggregateStatePrefix, area)};
+}
+
+// Returns the last position of the absent archive that covers `position`, which is `archive` or one below it.
+Future<std::optional<SnapshotId>> find_absent_archive(protocol::Reader& reader, const protocol::ArchiveRecord& archive,
+                                                      SnapshotId position) {
+  using Result = Future<std::optional<SnapshotId>>;
+  return read_unless_absent(reader, {archive.archive()}).then([=, &reader](const protocol::BlobContents& contents) {
+    if (!contents[0]) return Result(archive.last_position());
+    if (archive.level() > 0) {
+      for (const auto children = protocol::decode_record<protocol::LogArchive>(*contents[0]);
+           const std::string& bytes : children.records()) {
+        const auto child = protocol::decode_record<protocol::ArchiveRecord>(bytes);
+        if (child.last_position() >= position) return find_absent_archive(reader, child, position);
+      }
+    }
+    return Result(std::optional<SnapshotId>());
+  });
 }
 
 }  // namespace
@@ -109,13 +127,8 @@ AreaAggregator::Step AreaAggregator::create_state() {
   if (area_ == 0) {
     // The first archive of the log may be lost.
     const auto skip_lost_records = [this](const UnavailableError& error) {
-      return read_accepted_losses().then([this, error](const Losses& losses) {
-        const protocol::SnapshotId first_retained_id = reader_.log.get_first_retained_id();
-        if (first_retained_id > 0) return first_retained_id;
-        const protocol::SnapshotRange* loss = find_loss(losses, 0, 0);
-        if (loss == nullptr) throw UnavailableError(error.what());
-        return loss->last_snapshot_id() + 1;
-      });
+      const SnapshotId first_retained_id = reader_.log.get_first_retained_id();
+      return first_retained_id > 0 ? Future(first_retained_id) : skip_lost_archive(0, error);
     };
     return protocol::catch_error<UnavailableError>(reader_.log.read_first_id(), skip_lost_records)
         .then([this, write_first_state](protocol::SnapshotId first_id) {
@@ -174,19 +187,53 @@ AreaAggregator::Step AreaAggregator::add_next_record() {
     position_ms_ = reader_.cluster.round_up_to_snapshot(reader_.log.get_first_retained_id());
     return Step(true);
   }
-  const auto omit_lost_record = [this](const UnavailableError& error) {
-    return read_accepted_losses().then([this, error](const Losses& losses) {
-      const protocol::SnapshotRange* loss = find_loss(losses, position_ms_, position_ms_);
-      if (loss == nullptr) throw UnavailableError(error.what());
-      position_ms_ = reader_.cluster.round_up_to_snapshot(loss->last_snapshot_id() + 1);
-      return true;
-    });
+  const auto continue_after_loss = [this](SnapshotId next_id) {
+    position_after_loss_ms_ = position_ms_ = reader_.cluster.round_up_to_snapshot(next_id);
+    return true;
   };
-  const auto add_first_record = [this](const std::vector<CommitRecord>& records) {
-    return records.empty() ? Step(false) : add_record(records.front());
+  const auto add_first_record = [this, continue_after_loss](const std::vector<CommitRecord>& records) {
+    if (records.empty()) return Step(false);
+    const auto omit_estimate = [=, this, id = records.front().snapshot_id()](const protocol::MissingBlobError& error) {
+      return skip_lost_estimate(id, error).then(continue_after_loss);
+    };
+    return protocol::catch_error<protocol::MissingBlobError>(add_record(records.front()), omit_estimate);
+  };
+  const auto omit_archive = [this, continue_after_loss](const UnavailableError& error) {
+    return skip_lost_archive(position_ms_, error).then(continue_after_loss);
   };
   return protocol::catch_error<UnavailableError>(reader_.log.read_commits(position_ms_, 1).then(add_first_record),
-                                                 omit_lost_record);
+                                                 omit_archive);
+}
+
+Future<SnapshotId> AreaAggregator::skip_lost_archive(SnapshotId snapshot_id, const UnavailableError& error) {
+  return read_accepted_losses().then([=, this](const Losses& losses) {
+    const protocol::SnapshotRange* loss = find_loss(losses, snapshot_id, snapshot_id);
+    if (loss == nullptr) throw UnavailableError(error.what());
+    const Future<std::optional<protocol::StoredRecords>> read;
+    read_stored_records(reader_.environment, {protocol::kCommitLog, snapshot_id, /*count_limit=*/1},
+                        [read](std::optional<protocol::StoredRecords> stored) { read.set_result(std::move(stored)); });
+    return read
+        .then([=, this](const std::optional<protocol::StoredRecords>& stored) {
+          if (!stored || stored->next_archives.empty()) throw UnavailableError(error.what());
+          return find_absent_archive(reader_, stored->next_archives.front(), snapshot_id);
+        })
+        .then([error, last_accepted_id = loss->last_snapshot_id()](std::optional<SnapshotId> last_lost_id) {
+          if (!last_lost_id) throw UnavailableError(error.what());
+          return std::min(*last_lost_id, last_accepted_id) + 1;
+        });
+  });
+}
+
+Future<SnapshotId> AreaAggregator::skip_lost_estimate(SnapshotId snapshot_id, const protocol::MissingBlobError& error) {
+  return read_accepted_losses()
+      .then([=, this](const Losses& losses) {
+        if (find_loss(losses, snapshot_id, snapshot_id) == nullptr) throw UnavailableError(error.what());
+        return read_unless_absent(reader_, {error.get_reference()});
+      })
+      .then([=](const protocol::BlobContents& contents) {
+        if (contents[0]) throw UnavailableError(error.what());
+        return snapshot_id + 1;
+      });
 }
 
 AreaAggregator::Step AreaAggregator::add_record(const CommitRecord& record) {
@@ -200,8 +247,9 @@ AreaAggregator::Step AreaAggregator::add_record(const CommitRecord& record) {
 
 Future<std::monostate> AreaAggregator::add_publication(const protocol::Publication& publication) {
   const Duration age(reader_.log.get_followed_id() - publication.snapshot_id());
-  protocol::EstimateLoader& loader =
+  protocol::EstimateLoader& shared_loader =
       age < kLivePeriodCount * reader_.cluster.period ? reader_.estimates : reader_.bulk_estimates;
+  protocol::EstimateLoader& loader = position_ms_ == position_after_loss_ms_ ? loader_after_loss_ : shared_loader;
   return reader_.plans.load_index(publication.layout()).then([this, publication, &loader](const auto& index) {
     area_count_ = std::max<Index>(area_count_, index->areas_size());
     if (std::cmp_greater_equal(area_, index->areas_size())) return Future(std::monostate());

@@ -38,6 +38,12 @@ class AreaAggregator {
   Future<protocol::AggregateState> merge_intervals(protocol::AggregateState state);
   Step write_state(const protocol::AggregateState& state);
   Future<Losses> read_accepted_losses();
+  // Both return the next snapshot that may be readable. They fail with `error` unless an operator has accepted the loss
+  // of `snapshot_id`, and the stores report the blob that it needs as absent.
+  Future<protocol::SnapshotId> skip_lost_archive(protocol::SnapshotId snapshot_id,
+                                                 const protocol::UnavailableError& error);
+  Future<protocol::SnapshotId> skip_lost_estimate(protocol::SnapshotId snapshot_id,
+                                                  const protocol::MissingBlobError& error);
   [[nodiscard]] std::int64_t get_interval_start(std::int64_t time_ms) const;
   [[nodiscard]] std::int64_t get_interval_end() const;
 
@@ -45,6 +51,10 @@ class AreaAggregator {
   Scrubber& scrubber_;
   Index area_;
   BlockStore blocks_{reader_};
+  // For the estimate at `position_after_loss_ms_`, which is probably lost too. It does not wait for the timeout then.
+  protocol::EstimateLoader loader_after_loss_{reader_.environment, reader_.blobs, reader_.bulk_tasks, reader_.plans,
+                                              protocol::ReadPurpose::kRecomputable};
+  std::int64_t position_after_loss_ms_ = 0;
 
   // They are read with the state, and each write of it compares their revision.
   AggregateSettings settings_;

@@ -42,23 +42,6 @@ std::vector<BlobReference> select_buckets(const AggregateIndex& index, const std
   return references;
 }
 
-// A content is empty only if most of its stores have reported it absent. A timeout shows no loss, so the read fails.
-Future<BlobContents> read_unless_absent(protocol::Reader& reader, const std::vector<BlobReference>& references) {
-  if (references.empty()) return Future(BlobContents());
-  const protocol::Duration deadline = reader.environment.get_monotonic_time() + protocol::kBackgroundTransferTimeout;
-  const Future<BlobContents> result;
-  reader.blobs.get_blobs(
-      references, protocol::kBackgroundTransferTimeout,
-      [result](BlobContents contents) { result.set_result(std::move(contents)); },
-      protocol::ReadPurpose::kRecomputable);
-  return result.then([&reader, references, deadline](const BlobContents& contents) {
-    if (reader.environment.get_monotonic_time() >= deadline) {
-      for (std::size_t index = 0; index < contents.size(); ++index) require_content(contents, index, references[index]);
-    }
-    return contents;
-  });
-}
-
 // Transfers only the blobs that a check without contents has not found.
 Future<std::vector<BlobReference>> remove_absent_blobs(protocol::Reader& reader,
                                                        const std::vector<BlobReference>& references) {
@@ -94,6 +77,22 @@ Future<std::vector<BlobReference>> list_present_buckets(protocol::Reader& reader
 std::string_view require_content(const BlobContents& contents, std::size_t index, const BlobReference& reference) {
   if (!contents[index]) protocol::throw_missing_blob(reference);
   return *contents[index];
+}
+
+Future<BlobContents> read_unless_absent(protocol::Reader& reader, const std::vector<BlobReference>& references) {
+  if (references.empty()) return Future(BlobContents());
+  const protocol::Duration deadline = reader.environment.get_monotonic_time() + protocol::kBackgroundTransferTimeout;
+  const Future<BlobContents> result;
+  reader.blobs.get_blobs(
+      references, protocol::kBackgroundTransferTimeout,
+      [result](BlobContents contents) { result.set_result(std::move(contents)); },
+      protocol::ReadPurpose::kRecomputable);
+  return result.then([&reader, references, deadline](const BlobContents& contents) {
+    if (reader.environment.get_monotonic_time() >= deadline) {
+      for (std::size_t index = 0; index < contents.size(); ++index) require_content(contents, index, references[index]);
+    }
+    return contents;
+  });
 }
 
 Losses parse_accepted_losses(const std::vector<protocol::KeyValue>& entries) {

@@ -46,6 +46,10 @@ std::set<Index> list_part_buckets(Index part, Index part_count);
 std::string_view require_content(const protocol::BlobContents& contents, std::size_t index,
                                  const protocol::BlobReference& reference);
 
+// A content is empty only if most of its stores have reported it absent. A timeout shows no loss, so the read fails.
+Future<protocol::BlobContents> read_unless_absent(protocol::Reader& reader,
+                                                  const std::vector<protocol::BlobReference>& references);
+
 // Each operation fails with UnavailableError if the stores do not complete it.
 class BlockStore {
  public:

@@ -41,10 +41,21 @@ Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::v
   return result;
 }
 
-[[noreturn]] inline void throw_missing_blob(const BlobReference& reference) {
-  throw UnavailableError(fmt::format("none of the stores {} returned blob {}", fmt::join(reference.stores(), ", "),
-                                     encode_hex(reference.digest())));
-}
+// No store has returned the blob in time, which does not show that it is lost.
+class MissingBlobError : public UnavailableError {
+ public:
+  explicit MissingBlobError(const BlobReference& reference)
+      : UnavailableError(fmt::format("none of the stores {} returned blob {}", fmt::join(reference.stores(), ", "),
+                                     encode_hex(reference.digest()))),
+        reference_(std::make_shared<const BlobReference>(reference)) {}
+
+  [[nodiscard]] const BlobReference& get_reference() const { return *reference_; }
+
+ private:
+  std::shared_ptr<const BlobReference> reference_;
+};
+
+[[noreturn]] inline void throw_missing_blob(const BlobReference& reference) { throw MissingBlobError(reference); }
 
 template <typename Value>
 class BlobLoader {

@@ -66,12 +66,13 @@ EstimateFilter select_border_buses(const Estimate& estimate) {
 
 }  // namespace
 
-EstimateLoader::EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans)
+EstimateLoader::EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans,
+                               ReadPurpose purpose)
     : plans_(plans),
-      manifests_(environment, blobs, tasks, decode_record<Manifest>, kManifestCacheBytes),
-      area_manifests_(environment, blobs, tasks, decode_record<AreaManifest>, kManifestCacheBytes),
-      shards_(environment, blobs, tasks, decode_shard, kShardCacheBytes),
-      inputs_(environment, blobs, tasks, decode_record<FeederInputs>, kInputCacheBytes) {}
+      manifests_(environment, blobs, tasks, decode_record<Manifest>, kManifestCacheBytes, purpose),
+      area_manifests_(environment, blobs, tasks, decode_record<AreaManifest>, kManifestCacheBytes, purpose),
+      shards_(environment, blobs, tasks, decode_shard, kShardCacheBytes, purpose),
+      inputs_(environment, blobs, tasks, decode_record<FeederInputs>, kInputCacheBytes, purpose) {}
 
 void EstimateLoader::size_caches(std::size_t plan_cost, Duration idle_timeout) {
   shards_.set_capacity(kShardCacheBytes + (kShardBytesPerCost * plan_cost));

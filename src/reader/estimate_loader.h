@@ -9,7 +9,8 @@ namespace gridse::protocol {
 
 class EstimateLoader {
  public:
-  EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans);
+  EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans,
+                 ReadPurpose purpose = ReadPurpose::kDefault);
 
   // Reads only the shards of the feeders that `filter` can match.
   Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);

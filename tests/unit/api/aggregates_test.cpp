@@ -112,6 +112,14 @@ class AggregatesTest : public testing::Test, public SubstationCluster {
     });
   }
 
+  // The first interval with an estimate is never saved.
+  void stop_aggregation() {
+    lose_messages([](const std::string& /*receiver*/, const protocol::Envelope& message) {
+      const auto& blobs = message.store().put_request().blobs();
+      return !blobs.empty() && blobs[0].may_use_reserve();
+    });
+  }
+
   void restart_gateways() {
     for (const int gateway : {0, 1}) start_gateway(gateway);
     simulation.run_for(3 * cluster.period);
@@ -386,14 +394,64 @@ TEST_F(AggregatesTest, AcceptedLossOmitsNoIntervalWhoseStoresTimeOut) {
   EXPECT_THAT(read_intervals(), testing::IsSupersetOf(expected));
 }
 
+TEST_F(AggregatesTest, AcceptedLossOmitsOnlyTheEstimatesThatAreAbsent) {
+  start_with_interval(2s, {0});
+  stop_aggregation();
+  const SnapshotId first_id = publish_snapshots(1);
+  const SnapshotId last_id = publish_snapshots(19);
+  std::set<SnapshotId> lost_ids;
+  for (const int index : {3, 4, 5, 12}) {
+    const SnapshotId id = first_id + (index * cluster.period.count());
+    lost_ids.insert(id);
+    const auto record = protocol::decode_record<protocol::CommitRecord>(
+        simulation.get_key_value_store().get_entries().at(protocol::kCommitLog.get_record_key(id)).value);
+    for (const auto& [name, disk] : disks) disk->corrupt_blob(record.last_publication().manifest());
+  }
+  ASSERT_EQ(post_body(fmt::format("/v1/status/accepted-losses?from=0&to={}", last_id), "").status, 200);
+
+  restart_gateways();
+  lose_store_reads();
+  simulation.run_for(4 * protocol::kBackgroundTransferTimeout);
+  lose_messages([](const auto&...) { return false; });
+  wait_for_aggregates();
+
+  const auto intervals = read_intervals();
+  for (SnapshotId id = first_id; id <= last_id; id += cluster.period.count()) {
+    EXPECT_EQ(intervals.contains(id), !lost_ids.contains(id)) << id - first_id;
+  }
+  EXPECT_THAT(read_report().errors(), testing::IsEmpty());
+}
+
+TEST_F(AggregatesTest, AcceptedLossOmitsOnlyTheRecordsOfAnAbsentArchive) {
+  start_with_interval(2s, {0});
+  stop_aggregation();
+  const SnapshotId first_id = publish_snapshots(1);
+  const auto& entries = simulation.get_key_value_store().get_entries();
+  const auto find_archive = [&] { return entries.lower_bound(protocol::kCommitLog.get_archive_key(0)); };
+  SnapshotId last_id = 0;
+  while (find_archive() == entries.lower_bound(protocol::kCommitLog.get_archive_key(protocol::kEndPosition))) {
+    last_id = publish_snapshots(16);
+  }
+  const auto archive = protocol::decode_record<protocol::ArchiveRecord>(find_archive()->second.value);
+  ASSERT_LT(archive.last_position(), last_id);
+  for (const auto& [name, disk] : disks) disk->corrupt_blob(archive.archive());
+  ASSERT_EQ(post_body(fmt::format("/v1/status/accepted-losses?from=0&to={}", last_id), "").status, 200);
+
+  restart_gateways();
+  lose_messages([](const auto&...) { return false; });
+  wait_for_aggregates();
+
+  const auto intervals = read_intervals();
+  for (SnapshotId id = first_id + cluster.period.count(); id <= last_id; id += cluster.period.count()) {
+    EXPECT_EQ(intervals.contains(id), id > archive.last_position()) << id - first_id;
+  }
+}
+
 TEST_F(AggregatesTest, FullStoresSaveAggregatesSoThatEstimatesExpire) {
   cluster.retention = 8s;
   start_with_interval(10s, {0});
   const SnapshotId first_id = publish_snapshots(1);
-  lose_messages([](const std::string& /*receiver*/, const protocol::Envelope& message) {
-    const auto& blobs = message.store().put_request().blobs();
-    return !blobs.empty() && blobs[0].may_use_reserve();
-  });
+  stop_aggregation();
   const SnapshotId last_id = publish_snapshots(30);
   ASSERT_LT(get_json("/v1/snapshots").at("first_retained_snapshot_id"), first_id + 10'000);
 
