@@ -16,9 +16,15 @@ The members kept only the newest 16 resume positions. An unbounded list would gr
 still looks as if it served. The list now has a `checked_term`, which advances when every member serves *and* has passed the newest position on. Beyond the newest eight, it keeps the unchecked
 positions with the lowest indexes, which show the most to the member that has been absent for longest.
 
+## The command asks
+
+With one lagging, one absent and one wholly restored machine, no reachable byte differs from an earlier power loss, and `continue-without` took the second for granted. It is needed only when the members cannot rule out the first.
+So it now refuses without `--no-disk-restored` or `--accept-loss`, and says why. The former is refused when there is evidence of a loss. Requiring `--accept-loss` always would have taught operators to override that evidence.
+A script that has the bare command of 0.4.0 needs the option. Test: `test_continuing_on_an_old_disk_is_reported_when_the_newer_disk_returns`.
+
 ## What remains
 
-- With one lagging, one absent and one wholly restored machine, no reachable byte differs from an earlier power loss. The loss is reported when the absent machine's member or store returns.
+- After a wrong `--no-disk-restored` or `disks_never_restored`, the loss is reported only when the absent machine's member or store returns.
 - A store learns a position up to 200 ms after the commit. If the returning member had not applied such an entry either, it goes to `etcd.superseded/` without a report.
 - With five members, a second one that leaves after more than eight unchecked resumes can miss its position, if eight more follow.
 

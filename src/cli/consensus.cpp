@@ -26,6 +26,7 @@ struct Arguments {
   std::vector<std::string> member_names;
   std::filesystem::path data_directory;
   bool accepts_loss = false;
+  bool is_no_disk_restored = false;
 };
 
 void continue_without_member(const Arguments& arguments) {
@@ -36,10 +37,11 @@ void continue_without_member(const Arguments& arguments) {
   for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance();
        elapsed += kMemberPollInterval) {
     if (const std::optional<storage::ExclusionEffect> effect = disk.read_exclusion_effect()) {
-      if (effect->has_lost_log && !arguments.accepts_loss) {
+      if (!arguments.accepts_loss && (effect->has_lost_log || !arguments.is_no_disk_restored)) {
         disk.remove_exclusion_request();
-        throw InputError("{}. Restore {}, or add --accept-loss", effect->description,
-                         fmt::join(arguments.member_names, " or "));
+        throw InputError(
+            "{}. Restore {}, or add {}", effect->description, fmt::join(arguments.member_names, " or "),
+            effect->has_lost_log ? "--accept-loss" : "--no-disk-restored if none was, and otherwise --accept-loss");
       }
       if (!std::exchange(has_printed_effect, true)) {
         fmt::print("{}.\n", effect->description);
@@ -72,7 +74,10 @@ void configure_consensus(CLI::App& app) {
   command.add_option("--data-dir", arguments->data_directory, "The data directory of a running consensus node")
       ->required()
       ->check(CLI::ExistingDirectory);
-  command.add_flag("--accept-loss", arguments->accepts_loss, "Continue although a remaining log is empty or corrupt");
+  command.add_flag("--accept-loss", arguments->accepts_loss,
+                   "Continue although a remaining log is empty, corrupt or old");
+  command.add_flag("--no-disk-restored", arguments->is_no_disk_restored,
+                   "Declare that no remaining member's disk was restored from a copy, which the nodes cannot detect");
   command.callback([arguments] { continue_without_member(*arguments); });
 }
 

@@ -120,10 +120,11 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (const std::vector<std::string> names = view.list_blocking_members(); !names.empty()) {
       const ExclusionEffect effect = describe_exclusion_effect(view.get_reports(), store_positions_);
       description += fmt::format(
-          ". Restore {}. {}. If you cannot restore, and accept that, run on {}: gridse consensus continue-without {}{} "
+          ". Restore {}. {}. If you cannot restore, and {}, run on {}: gridse consensus continue-without {} {} "
           "--data-dir {}",
-          fmt::join(names, " or "), effect.description, get_host(), fmt::join(names, " "),
-          effect.has_lost_log ? " --accept-loss" : "",
+          fmt::join(names, " or "), effect.description,
+          effect.has_lost_log ? "accept that" : "know that no such disk was", get_host(), fmt::join(names, " "),
+          effect.has_lost_log ? "--accept-loss" : "--no-disk-restored",
           quote_shell_word(std::filesystem::absolute(options_.data_directory)));
     }
     return description;

@@ -193,6 +193,11 @@ ExclusionEffect describe_exclusion_effect(const MemberReports& reports, const Ap
         fmt::format(". That log lacks committed records, as an old copy does: {} has seen the cluster commit until {}",
                     *store, format_time(positions.at(*store).wall_time_ms()));
   }
+  if (!effect.has_lost_log) {
+    effect.description +=
+        ". It lacks acknowledged ones only if a remaining member's disk was restored from a copy, which the reachable "
+        "nodes cannot rule out";
+  }
   return effect;
 }
 

@@ -86,7 +86,7 @@ def test_operator_continues_without_an_unreachable_member(cluster, run_gridse):
     run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", TIMEOUT_S)
     cluster.signal_node("consensus-0", signal.SIGSTOP)
     restart_with_disk_fault(cluster, "consensus-1", lambda _: delete_boot_records(cluster.directory, "consensus-1"))
-    arguments = ("consensus-9", "--data-dir", get_data_directory(cluster, "consensus-1"))
+    arguments = ("consensus-9", "--no-disk-restored", "--data-dir", get_data_directory(cluster, "consensus-1"))
     assert "not accepted" in run_gridse("consensus", "continue-without", *arguments, check=False).stderr
     assert not cluster.is_ready()
 

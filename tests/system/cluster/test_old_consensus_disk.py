@@ -271,7 +271,7 @@ def test_store_that_returns_reports_the_records_that_no_log_has(deployment, run_
         path.write_text("disks_never_restored = true\n" + path.read_text())
     boot_machines(lagging, restored)
     if recovery == "continue_without":
-        pattern = r"gridse (consensus continue-without consensus-2 --data-dir \S+)"
+        pattern = r"gridse (consensus continue-without consensus-2 --no-disk-restored --data-dir \S+)"
         run_gridse(*wait_until(lambda: re.search(pattern, read_status()), "the status has the command")[1].split())
     assert not is_loss_reported(run_gridse, client, "has seen the cluster commit")
     boot_machines(absent)
@@ -310,7 +310,7 @@ def test_old_disk_from_between_two_exclusions_needs_an_operator(deployment, run_
     def continue_without(name):
         def find_command():
             output = run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
-            return re.search(rf"gridse (consensus continue-without {name} --data-dir \S+)", output)
+            return re.search(rf"gridse (consensus continue-without {name} --no-disk-restored --data-dir \S+)", output)
 
         run_gridse(*wait_until(find_command, f"the status prints the command that excludes {name}")[1].split())
         wait_until(lambda: client.send_request("GET", "/v1/snapshots", 1).ok, "etcd has a quorum")

@@ -74,7 +74,7 @@ def test_store_shows_that_a_consensus_disk_is_old(deployment, run_gridse, tmp_pa
     wait_until(lambda: re.search(pattern, read_status()), "the status names the loss")
 
     def is_refused():
-        result = run_gridse(*command, check=False)
+        result = run_gridse(*command, "--no-disk-restored", check=False)
         assert result.returncode != 0
         return "add --accept-loss" in result.stderr
 
@@ -92,7 +92,16 @@ def test_continuing_on_an_old_disk_is_reported_when_the_newer_disk_returns(deplo
     match = wait_until(lambda: re.search(r"voted until (.{19})", read_status()), "the status has the disk's time")
     voting_time = datetime.datetime.fromisoformat(match[1]).replace(tzinfo=datetime.UTC)
     assert voting_time.timestamp() * 1000 <= expected.json()["snapshot_id"]
-    wait_until(lambda: run_gridse(*command, check=False).returncode == 0, "the command is accepted")
+
+    def is_declaration_required():
+        result = run_gridse(*command, check=False)
+        assert result.returncode != 0
+        return re.search("cannot rule out.*--no-disk-restored", result.stderr)
+
+    wait_until(is_declaration_required, "the command names the possible loss")
+    assert not client.is_ready()
+    # The declaration is wrong.
+    wait_until(lambda: run_gridse(*command, "--no-disk-restored", check=False).returncode == 0, "it is accepted")
     wait_until(lambda: re.search(r"Last decided +\d", read_status()), "the members continue")
     absent.start_process()
     wait_until(lambda: re.search(r"Problem .*etcd\.lost-", read_status()), "the status names the dropped records")
