@@ -8,7 +8,7 @@
 
 **Fix.** `hypotheses/flow_faults.cpp` computes the currents under each fault of a flow sensor with a probability above 0.2, and the error bars cover them. The head's shift travels with its border variable, so both feeders round it alike.
 
-**Still open (K240).** On SimBench, 7 of 12 overload alarms still end when the head sensor fails, although five of those seven loadings now have a wide σ or no value. Counting a newly listed sensor as lost in `reduce_case` changed none of them, and was removed.
+**[Fixed later](failed-flow-sensor-clears-overload.md) (K240).** On SimBench, 7 of 12 overload alarms still end when the head sensor fails, although five of those seven loadings now have a wide σ or no value. Counting a newly listed sensor as lost in `reduce_case` changed none of them, and was removed.
 A feeder's table does not see the main transformer's sensor, so in two of them the error bars stay narrow.
 
 **Still open (K331).** With other seeds, 3 of 88 cases on IEEE 13 are 7 to 9 σ off, against 17 before, and none of 63 on IEEE 123.

@@ -344,12 +344,20 @@ class Evaluator : public std::enable_shared_from_this<Evaluator> {
                                     context_.history->local_violations.contains({alarm.feeder_id(), alarm.kind()});
     const auto examine_scope = [=, this](const Scope& scope, Reach reach) -> Conclusion {
       std::optional<LossEffect> effect = check_trusted_sensors(scope, reach, recovery.alarm, settings_);
-      if (!effect && reach == Reach::kAll) {
-        effect = compute_loss_effect(archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later),
-                                     scope.later, recovery, settings_);
-      } else if (!effect && shows_recovery(scope, recovery, settings_)) {
+      if (effect) {
+        return std::bind_front(use_effect, effect);
+      }
+      const PublishedFeeders earlier = archive == nullptr ? scope.earlier : decode_archive(*archive, scope.later);
+      const std::set<Id> doubted_ids =
+          list_doubted_recoveries(earlier, scope.later, reach == Reach::kAll, recovery, settings_);
+      if (reach == Reach::kAll) {
+        effect = compute_loss_effect(earlier, scope.later, recovery, settings_);
+        effect->hidden_element_ids.insert(doubted_ids.begin(), doubted_ids.end());
+        effect->has_shift |= !doubted_ids.empty();
+        effect->has_cost_precision |= !doubted_ids.empty();
+      } else if (doubted_ids.empty() && shows_recovery(scope, recovery, settings_)) {
         effect = {.has_shift = true};
-      } else if (!effect && reach == Reach::kNeighbors && is_violation_local) {
+      } else if (doubted_ids.empty() && reach == Reach::kNeighbors && is_violation_local) {
         effect = compute_local_loss_effect(scope, recovery, settings_);
       }
       return effect ? std::bind_front(use_effect, effect) : Conclusion();

@@ -5,7 +5,9 @@
 #include "alarms/evaluation.h"
 #include "alarms/phase_voltages.h"
 #include "calibration/calibration.h"
+#include "estimation/hypotheses/priors.h"
 #include "estimation/rows/circuit.h"
+#include "grid/row_keys.h"
 #include "grid/sensor_location.h"
 
 namespace gridse::alarms {
@@ -24,6 +26,7 @@ constexpr double kCauseSigmaCount = 1.5;
 constexpr std::array kCauseScales{0.5, 1.5, 5.0, 15.0, 50.0, 150.0, 500.0, 1500.0};
 constexpr double kTrustedFaultProbability = 1e-12;
 constexpr int kConfirmationSolveLimit = 64;
+constexpr std::size_t kFallenSensorLimit = 3;
 
 grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sensors) {
   const auto all = std::views::values(feeders);
@@ -389,6 +392,58 @@ LossEffect compare_snapshots(ElementSolver& earlier, ElementSolver& later, const
   return effect;
 }
 
+// Returns the power or the current of each channel of a flow sensor.
+std::map<grid::RowKey, NodeValue> list_flow_magnitudes(const Case& feeders) {
+  std::map<grid::RowKey, NodeValue> magnitudes;
+  visit_readings(
+      feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+        if (is_flow(sensor) && reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
+          const bool has_reactive_power = sensor.kind == grid::SensorKind::kBranchPower && reading.is_usable(1);
+          magnitudes[get_row_key(zone, sensor)] = {
+              std::hypot(reading.value[0], has_reactive_power ? reading.value[1] : 0), std::sqrt(reading.variance[0])};
+        }
+      });
+  return magnitudes;
+}
+
+// Returns the flow sensors whose readings have fallen most. Those in a feeder with a branch of `alarm` come first.
+std::set<Id> list_fallen_sensors(const Case& earlier, const Case& later, const Alarm& alarm) {
+  const std::map<grid::RowKey, NodeValue> earlier_flows = list_flow_magnitudes(earlier);
+  const auto has_element = [&](const grid::ZonePlan& zone) {
+    return std::ranges::any_of(zone.branches, [&](const grid::PlanBranch& branch) {
+      return std::ranges::binary_search(alarm.element_ids(), branch.id);
+    });
+  };
+  std::multimap<std::pair<bool, double>, Id, std::greater<>> ranking;
+  for (const Case::value_type& feeder : later) {
+    const bool is_near = std::ranges::any_of(feeder.second.plan->zones, has_element);
+    for (const auto& [key, flow] : list_flow_magnitudes({feeder})) {
+      const double decrease = earlier_flows.contains(key) ? earlier_flows.at(key).value - flow.value : 0;
+      if (decrease > estimation::kVisibleSigmaCount * flow.sigma) {
+        ranking.emplace(std::pair(is_near, decrease), key.id);
+      }
+    }
+  }
+  std::set<Id> sensor_ids;
+  for (auto entry = ranking.begin(); entry != ranking.end() && sensor_ids.size() < kFallenSensorLimit; ++entry) {
+    sensor_ids.insert(entry->second);
+  }
+  return sensor_ids;
+}
+
+bool is_fault_probable(const PublishedFeeders& feeders, Id sensor_id) {
+  double probability = 0;
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (const estimation::ZoneResult& zone : feeder.zones) {
+      for (const estimation::Cause& cause : zone.causes) {
+        const bool is_match = cause.kind == estimation::CauseKind::kSensorFault && cause.element_id == sensor_id;
+        probability = std::max<double>(probability, is_match ? cause.probability : 0);
+      }
+    }
+  }
+  return probability > estimation::kSuspectProbability;
+}
+
 }  // namespace
 
 bool has_voltmeter(const Case& feeders) {
@@ -469,6 +524,50 @@ std::optional<LossEffect> compute_local_loss_effect(const Scope& scope, Recovery
     return std::nullopt;
   }
   return {{.has_shift = true, .uncertain_element_ids = effect.uncertain_element_ids}};
+}
+
+std::set<Id> list_doubted_recoveries(const PublishedFeeders& earlier, const PublishedFeeders& later,
+                                     bool is_scope_complete, const Recovery& recovery, const Settings& settings) {
+  const Alarm& alarm = recovery.alarm;
+  if (alarm.kind() != OVERLOAD || !alarm.has_id() || recovery.candidate_ids.empty()) {
+    return {};
+  }
+  ElementSolver earlier_solver(earlier, alarm, settings);
+  ElementSolver later_solver(later, alarm, settings);
+  std::set<Id> doubted_ids;
+  for (const Id sensor_id : list_fallen_sensors(earlier_solver.inputs, later_solver.inputs, alarm)) {
+    const bool is_sensor_doubted =
+        !is_scope_complete || (is_fault_probable(later, sensor_id) && !is_fault_probable(earlier, sensor_id));
+    std::optional<Values> earlier_values;
+    // The other readings may have been too high in the earlier snapshot too, which shows nothing about this sensor.
+    const auto compute_bias = [&](Id id) {
+      if (!earlier_values) {
+        earlier_values = earlier_solver.compute_values(remove_readings(earlier_solver.inputs, {sensor_id}));
+      }
+      const Values& published = earlier_solver.published_values;
+      return earlier_values->contains(id) && published.contains(id)
+                 ? std::max(earlier_values->at(id).value - published.at(id).value, 0.0)
+                 : 0;
+    };
+    for (auto [id, value] : later_solver.compute_values(remove_readings(later_solver.inputs, {sensor_id}))) {
+      const auto published = later_solver.published_values.find(id);
+      if (!recovery.candidate_ids.contains(id) || published == later_solver.published_values.end()) {
+        continue;
+      }
+      const auto is_doubted = [&] {
+        return !is_inside_limit(alarm, value, settings, /*counts_growth=*/false) &&
+               (is_sensor_doubted ||
+                value.value - published->second.value > estimation::kVisibleSigmaCount * value.sigma);
+      };
+      if (is_scope_complete && is_doubted()) {
+        value.value -= compute_bias(id);
+      }
+      if (is_doubted()) {
+        doubted_ids.insert(id);
+      }
+    }
+  }
+  return doubted_ids;
 }
 
 std::vector<Observation> find_trusted_violations(const PublishedFeeders& feeders, Id feeder_id,

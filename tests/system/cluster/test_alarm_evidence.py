@@ -117,7 +117,6 @@ def test_alarm_clears_after_an_activation_has_corrected_specified_powers(
     assert not has_active_alarm(cluster, readings)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K240: the recovery rests on one contradicted sensor")
 def test_head_sensor_that_fails_to_zero_does_not_clear_an_overload(start_alarmed_cluster):
     grid = Substation()
     for node in grid.add_feeder(0.1, meter_interval=100)[:8]:
@@ -137,6 +136,34 @@ def test_head_sensor_that_fails_to_zero_does_not_clear_an_overload(start_alarmed
     reading.update(p_measured=0, q_measured=0)
 
     assert all(has_active_alarm(cluster, readings) for _ in range(6))
+
+
+@pytest.mark.parametrize("gain", [0, 0.5, None], ids=["zero", "ratio", "healthy"])
+def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_alarmed_cluster, gain):
+    grid = Substation()
+    for _ in range(3):
+        grid.add_feeder(0.1, meter_interval=100)
+    heads = grid.dataset["line"][::35]
+    heads[0]["i_n"] = 80
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(grid.transformer, 1e5)
+    sensor_id, *_ = (grid.add_power_sensor(head["id"], 2e4) for head in heads)
+
+    def simulate_readings(load_factor, gain):
+        truth = copy.deepcopy(grid.dataset)
+        for load in truth["sym_load"][1:35]:
+            load.update({key: load_factor * load[key] for key in ("p_specified", "q_specified")})
+        readings = PowerFlow(truth).simulate_readings(np.random.default_rng(1))
+        reading = next(row for row in readings["sym_power_sensor"] if row["id"] == sensor_id)
+        reading.update({key: gain * reading[key] for key in ("p_measured", "q_measured")})
+        return readings
+
+    cluster = start_alarmed_cluster(grid.dataset, simulate_readings(1, 1))
+    if gain is not None:
+        readings = simulate_readings(1, gain)
+        assert all(has_active_alarm(cluster, readings) for _ in range(6))
+    readings = simulate_readings(0.4, 1)
+    wait_until(lambda: not has_active_alarm(cluster, readings), "the alarm has cleared")
 
 
 def test_small_overload_that_only_a_doubted_head_sensor_shows_raises_an_alarm(start_alarmed_cluster):

@@ -1,0 +1,18 @@
+# A failed flow sensor cleared a real overload's alarm (accuracy-10, K240)
+
+**Found by** an independent tester. A head sensor failed to 0 or to half, and 7 of 12 alarms on SimBench cleared while the overload lasted.
+
+**Cause.** The examination of a recovery looked only for lost readings. Counting a listed sensor as lost [had changed nothing](loadings-ignore-listed-flow-fault.md): the later snapshot was still solved with it.
+And at half its value the sensor is often not listed at all, although the transformer's sensor contradicts it.
+
+**Fix.** `list_doubted_recoveries` estimates the later snapshot without each of the three flow sensors that have fallen most. If an element is then not inside its limit, its recovery rests on that sensor.
+It stays in the alarm if the other readings put it 4 σ above the published value, or if the estimate newly gives the sensor's fault a probability above 0.2.
+What the other readings overstated in the violation's snapshot is subtracted first, so a lasting fault of another sensor holds no alarm.
+
+A lone head sensor that falls to a plausible value still clears the alarm, since a real recovery gives the same readings.
+
+**Wrong guess.** The first version took only the sensors of the feeders that report the elements, and still cleared 6 of 12. A head line is reported by the feeder above, and its sensor belongs to the one below.
+
+**Cost.** Up to three more solves in each scope when an overload ends, at background priority. A recovery that rests on one sensor needs the full scope. The pass is unchanged.
+
+**Tests.** `test_head_sensor_that_fails_to_zero_does_not_clear_an_overload` and `test_overload_clears_when_the_transformer_confirms_the_head_sensor`.
