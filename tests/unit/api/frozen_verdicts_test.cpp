@@ -1,5 +1,6 @@
 // Three areas and six gateways. One stream has a voltage sensor in each area, and those stop changing.
 
+#include "grid/network_json.h"
 #include "records/checkpoint.h"
 #include "records/frozen_keys.h"
 #include "support/renumbered_network.h"
@@ -130,8 +131,8 @@ TEST_F(FrozenVerdictsTest, EveryGatewayHasThemAfterAllHaveRestarted) {
   }
 }
 
-// K341. Release 0.4.0 stored the verdicts only in its estimates.
-TEST_F(FrozenVerdictsTest, DISABLED_VerdictsOfASharedStreamAreRestoredFromTheNewestEstimate) {
+// Release 0.4.0 stored the verdicts only in its estimates.
+TEST_F(FrozenVerdictsTest, VerdictsOfASharedStreamAreRestoredFromTheNewestEstimate) {
   std::vector<std::vector<Id>> ids_by_gateway;
   for (int gateway = 0; gateway < kGatewayCount; ++gateway) {
     const int last_seed = 5 * (gateway + 1);
@@ -146,7 +147,7 @@ TEST_F(FrozenVerdictsTest, DISABLED_VerdictsOfASharedStreamAreRestoredFromTheNew
     restart_gateways();
     ids_by_gateway.push_back(publish_values(last_seed, gateway));
   }
-  EXPECT_THAT(ids_by_gateway, testing::Contains(shared_ids_));
+  EXPECT_THAT(ids_by_gateway, testing::Each(shared_ids_));
 }
 
 TEST_F(FrozenVerdictsTest, VerdictThatEndsAtAnotherGatewayIsDeleted) {
