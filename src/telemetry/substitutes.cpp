@@ -71,7 +71,7 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
     // A withdrawal applies whatever its time, because a last will has that of its connection.
     record.time_ms = std::min(time.earliest_ms, delivery.arrival.earliest_ms);
   }
-  append_record(record, state);
+  append_record(record, state, is_first_after_switching(entry));
   const SourceStatus& status = get_status(sample.point);
   state.arrival_time_ms = delivery.arrival.latest_ms;
   state.known_until_ms = status.get_progress_time_ms();
@@ -94,7 +94,18 @@ void Substitutes::record_fetched_sample(const PointSample& sample, const Deliver
   }
 }
 
-void Substitutes::append_record(HoldRecord record, HoldRegister& state) const {
+bool Substitutes::is_first_after_switching(const Entry& entry) const {
+  const auto& records = entry.state.records;
+  if (records.empty() || records.back().earliest_time_ms == HoldRecord::kNever) return false;
+  const std::int64_t snapshot_id = (records.back().time_ms - 1) / period_ms_ * period_ms_;
+  const auto follows_switching = [&](const HoldRecord& record) {
+    return record.confirmation_time_ms >= std::min(entry.last_switching.latest_ms, snapshot_id);
+  };
+  return entry.last_switching.earliest_ms <= snapshot_id &&
+         std::ranges::find_if(records, follows_switching) == records.end() - 1;
+}
+
+void Substitutes::append_record(HoldRecord record, HoldRegister& state, bool keeps_last_record) const {
   auto& records = state.records;
   while (!record.value && !records.empty() && records.back().time_ms >= record.time_ms) records.pop_back();
   if (!records.empty()) {
@@ -104,7 +115,8 @@ void Substitutes::append_record(HoldRecord record, HoldRegister& state) const {
       record.confirmation_time_ms = std::max(record.confirmation_time_ms, last.confirmation_time_ms);
     }
     // Both would first apply to the same snapshot.
-    if ((record.time_ms - 1) / period_ms_ == (last.time_ms - 1) / period_ms_) {
+    if ((record.time_ms - 1) / period_ms_ == (last.time_ms - 1) / period_ms_ &&
+        (!keeps_last_record || record.value == last.value)) {
       if (record.value == last.value)
         record.earliest_time_ms = std::min(record.earliest_time_ms, last.earliest_time_ms);
       records.pop_back();

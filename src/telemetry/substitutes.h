@@ -101,7 +101,10 @@ class Substitutes {
   [[nodiscard]] std::int64_t get_known_until_ms(Index point, const Entry& entry) const;
   void record_live_sample(const PointSample& sample, const Delivery& delivery, Entry& entry);
   void record_fetched_sample(const PointSample& sample, const Delivery& delivery, Entry& entry);
-  void append_record(HoldRecord record, HoldRegister& state) const;
+  // Whether the last record is an outstation's first since a switching that applies to the snapshot before that record.
+  // It is then the nearest value for that snapshot, which may still be open.
+  [[nodiscard]] bool is_first_after_switching(const Entry& entry) const;
+  void append_record(HoldRecord record, HoldRegister& state, bool keeps_last_record = false) const;
   void take_last_write(const HoldRegister& other, HoldRegister& state) const;
   // Returns null unless a record applies to the snapshot, and no switching has ended it.
   [[nodiscard]] const HoldRecord* find_record(Index point, std::int64_t snapshot_id) const;

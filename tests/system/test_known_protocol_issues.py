@@ -31,22 +31,6 @@ def test_known_issue(gridse_binary, name):
     run_disabled_test(gridse_binary.with_name("roles_test"), name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K221: a held value is from after its snapshot")
-def test_held_value_is_not_from_after_its_snapshot(gridse_binary):
-    run_disabled_test(gridse_binary.with_name("telemetry_test"), "ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K301: a switching applies to the snapshot before it")
-def test_later_switching_over_an_asymmetric_link_is_flagged(gridse_binary):
-    name = "LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag"
-    run_disabled_test(gridse_binary.with_name("telemetry_test"), name)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K341: a gateway reads only its own areas' verdicts")
-def test_upgrade_keeps_the_verdicts_of_a_stream_that_spans_areas(gridse_binary):
-    run_disabled_test(gridse_binary.with_name("api_test"), "VerdictsOfASharedStreamAreRestoredFromTheNewestEstimate")
-
-
 @pytest.mark.parametrize("seed", [78039957, 81006219])
 def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
     executable = gridse_binary.with_name("simulate")

@@ -47,8 +47,8 @@ void date_state(const Message& message, const SourceConfig& config, const Timing
   const std::int64_t start_ms = std::max(earliest_ms, snapshot_id - timing.period.count() + 1);
   const std::int64_t time_ms = snapshot_id >= arrival_ms ? arrival_ms : start_ms;
   delivery.occurrence = {tag_ms >= start_ms && tag_ms <= snapshot_id ? *tag_ms : time_ms, arrival_ms};
-  const std::int64_t send_time_ms = arrival_ms - message.round_trip.count() / 2;
-  const std::int64_t last_snapshot_id = timing.get_last_snapshot_id(send_time_ms - tolerance_ms - 1);
+  // The requests may take all of the round trip, so the switching may have occurred just before its arrival.
+  const std::int64_t last_snapshot_id = timing.get_last_snapshot_id(arrival_ms - tolerance_ms - 1);
   if (snapshot_id <= last_snapshot_id) delivery.uncertain_snapshot_ids = {snapshot_id, last_snapshot_id};
 }
 

@@ -474,9 +474,9 @@ TEST_F(OutstationTest, SnapshotIsSuspectOnlyIfTheSwitchingMayBeOnEitherSideOfIt)
   EXPECT_THAT(suspect_snapshots_, ElementsAre(8000));
 }
 
-TEST_F(OutstationTest, NoUntimedSwitchingIsUncertainWithAModerateRoundTrip) {
+TEST_F(OutstationTest, NoUntimedSwitchingIsUncertainWithARoundTripOfTwiceTheTolerance) {
   outstation_.is_dnp3 = true;
-  round_trip_ms_ = 300;
+  round_trip_ms_ = 200;
   start_gateways();
   advance_time(3000);
   suspect_snapshots_.clear();
@@ -484,14 +484,14 @@ TEST_F(OutstationTest, NoUntimedSwitchingIsUncertainWithAModerateRoundTrip) {
   EXPECT_THAT(suspect_snapshots_, IsEmpty());
 }
 
-// K221. The poll that the switching requests delays the probe that confirms the snapshot.
-TEST_F(OutstationTest, DISABLED_ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold) {
+// The poll that the switching requests delays the probe that confirms the snapshot.
+TEST_F(OutstationTest, ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold) {
   outstation_.is_dnp3 = true;
   round_trip_ms_ = 200;
   start_gateways();
   set_value_at(5900, kBreakerAddress, 0);
   set_value_at(6350, kVoltageAddress, 90);
-  EXPECT_NE(read_frame(6000).first, 90);
+  EXPECT_THAT(read_frame(6000), Pair(100, Origin::kHeld));
 }
 
 // Calibration and the evidence of alarms use only measured values.
@@ -505,8 +505,7 @@ TEST_F(OutstationTest, PollInEachPeriodMeasuresAValueThatChangesInEach) {
   }
 }
 
-// K301. The master takes half of the round trip off the arrival.
-TEST_F(OutstationTest, DISABLED_LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag) {
+TEST_F(OutstationTest, LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag) {
   round_trip_ms_ = 600;
   asymmetry_ms_ = 290;
   start_gateways();
