@@ -2,6 +2,8 @@
 
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
+#include "common/digest.h"
+#include "common/file_io.h"
 #include "common/input_error.h"
 #include "common/parse_number.h"
 #include "net/file_descriptors.h"
@@ -70,6 +72,8 @@ void run_replay(const ReplayArguments& arguments) {
   const auto source = arguments.files.network.empty()
                           ? replay::make_generated_source(arguments.generator, arguments.part)
                           : replay::make_file_source(arguments.files);
+  if (!arguments.files.network.empty())
+    options.model_sha256 = encode_hex(compute_digest(read_file(arguments.files.network)));
   if (!options.snapshot_count) options.snapshot_count = source->get_cycle_length();
 
   std::optional<replay::RecordFileWriter> record_file;

@@ -117,12 +117,32 @@ class Replayer {
         read_topology_log();
       } else if (topology_sender_.has_model_changed() && !has_requested_states_) {
         read_newest_states();
+      } else if (topology_sender_.has_model_changed() && !options_.model_sha256.empty()) {
+        find_model_version();
       } else {
-        wait_for_devices(Clock::now() + options_.startup_timeout);
-        if (source_.accepts_overrides() && !scope_) poll_operator_changes();
+        finish_startup();
       }
     };
     fetch_at_startup(topology_sender_.get_next_log_target(), record_page, [this] { read_newest_states(); });
+  }
+
+  void find_model_version() {
+    const auto name_model = [this](std::string_view json) {
+      for (const auto list = nlohmann::json::parse(json); const nlohmann::json& model : list.at("models")) {
+        if (model.at("model_sha256") != options_.model_sha256) continue;
+        const std::int64_t version = model.at("model_version");
+        topology_sender_.set_model_version(version);
+        frame_query_ = fmt::format("?model_version={}", version);
+        break;
+      }
+      finish_startup();
+    };
+    fetch_at_startup("/v1/models", name_model, [this] { finish_startup(); });
+  }
+
+  void finish_startup() {
+    wait_for_devices(Clock::now() + options_.startup_timeout);
+    if (source_.accepts_overrides() && !scope_) poll_operator_changes();
   }
 
   // Replaces the part of the log that a restored backup lacked, and an activation, whose record lists no states.
@@ -322,7 +342,7 @@ class Replayer {
     const bool is_json = options_.frame_format == WireFormat::kJson && request.path != kBatchPath;
     request.client->send_request(
         {.method = "POST",
-         .target = fmt::format("/v1/snapshots/{}/{}", get_snapshot_id(index), request.path),
+         .target = fmt::format("/v1/snapshots/{}/{}{}", get_snapshot_id(index), request.path, frame_query_),
          .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
          .body = request.body},
         period_, [this, index, request_count](const CallResult& result) {
@@ -428,6 +448,7 @@ class Replayer {
   std::optional<RoutedClient> routed_client_;
   TopologySender topology_sender_;
   bool has_requested_states_ = false;
+  std::string frame_query_;
   std::optional<Devices> devices_;
 
   std::optional<SnapshotTime> first_time_;

@@ -21,6 +21,8 @@ struct ReplayOptions {
   // The first snapshot is the first at or after this Unix time in ms. If empty, it follows once the cluster is ready.
   std::optional<std::int64_t> start_time_ms;
   std::optional<std::filesystem::path> telemetry_path;  // replaces HTTP for frames and topology changes
+  // Of the network file, in hexadecimal. The requests name the cluster's model that has it, if there is one.
+  std::string model_sha256;
   WireFormat frame_format = WireFormat::kBinary;
   std::size_t frames_per_request = 1;
   StreamTiming stream_timing;  // of HTTP frames

@@ -105,9 +105,9 @@ void TopologySender::send_state(std::int64_t snapshot_id, grid::TopologyChange d
   std::erase_if(deviation, [this](const grid::ElementChange& element) { return is_foreign(element.id); });
   const grid::TopologyChange change = tracker_.advance_to_state(deviation);
   if (change.empty()) return;
-  request_bodies_.push_back(
-      net::share_bytes(fmt::format(R"({{"request_id":"{0}-{1}","effective_time_ms":{1},"update":{2}}})",
-                                   request_id_prefix_, snapshot_id, grid::format_topology_change(change))));
+  request_bodies_.push_back(net::share_bytes(
+      fmt::format(R"({{"request_id":"{0}-{1}","effective_time_ms":{1},{2}"update":{3}}})", request_id_prefix_,
+                  snapshot_id, model_member_, grid::format_topology_change(change))));
   if (request_bodies_.size() == 1) send_first_request();
 }
 

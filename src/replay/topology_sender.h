@@ -30,6 +30,8 @@ class TopologySender {
   [[nodiscard]] const grid::TopologyChange& get_overrides() const { return overrides_; }
   // Whether the recorded log has an activation.
   [[nodiscard]] bool has_model_changed() const { return has_model_changed_; }
+  // The later changes name this model.
+  void set_model_version(std::int64_t version) { model_member_ = fmt::format(R"("model_version":{},)", version); }
 
   // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
   // sent one at a time, in order, each until it is answered.
@@ -57,6 +59,7 @@ class TopologySender {
   grid::TopologyChange overrides_;
   std::int64_t last_recorded_version_ = 0;
   bool has_model_changed_ = false;
+  std::string model_member_;
   std::string request_id_prefix_;  // unique to this process
   std::deque<net::SharedBytes> request_bodies_;
 };

@@ -101,7 +101,6 @@ def test_rerouted_line_without_labels_leaves_the_other_ids_valid(start_cluster, 
     assert response.status_code == HTTPStatus.OK, response.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K322: the replayer names no model")
 def test_replayer_switches_a_renumbered_line(start_cluster, run_gridse, tmp_path):
     write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=True)
     line_id = write_network(tmp_path / "new.json", LINE_COUNT + 2, has_names=True)[9]
