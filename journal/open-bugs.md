@@ -6,8 +6,7 @@
 
 | Bug | State |
 |---|---|
-| J1, J2 | A returning or late store now reports dropped commits. `continue-without` still cannot ask without reachable evidence; [the gaps](bugs/unreported-dropped-commits.md). No expected failure |
-| Lead | After `accept-loss`, the aggregator's `omit_lost_record` skips the rest of the accepted range on a mere timeout. The same mistake in the merge deleted intact rows, and is fixed there |
+| J1, J2 | A returning or late store reports dropped commits, and `continue-without` asks. A wrong declaration shows only when the evidence returns; [the gaps](bugs/unreported-dropped-commits.md). No expected failure |
 
 ## Wrong answers with a row
 
@@ -17,12 +16,9 @@
 | K280, K283 | Both came with the fixes for idle generators and deep sags. K280's alarm is back; covering its buses needs earlier readings as an input of the estimate. K283 needs the inputs in the alarms' collector |
 | K330 to K332 | What remains of accuracy-4, 5 and 1: 1 of 148 cases, 3 of 88 (17 before), and 8 of 32 (20 before) |
 | K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
-| K240 | accuracy-10: 7 of 12 alarms still clear. One fix changed nothing and was removed |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
-| K341 | A starting gateway reads only its own areas' feeders of the newest estimate, and 0.4.0 stored no verdict in etcd. 2 of 6 were lost. It should also read the areas that receive its streams. No fix was tried |
-| K221, K301 | The outstations' dating assumes half a round trip each way. `fault_campaign.py` shows 1 such value at 20 ms and 6 at 200 ms |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
-| K320 to K322 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
+| K320, K321 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
 
