@@ -40,6 +40,8 @@ struct LogKeys {
   const char* record_type;
   // Whether a client determines the size of a record.
   bool has_large_records;
+  // Whether each record's position is that of the previous one plus 1.
+  bool has_consecutive_positions;
 
   [[nodiscard]] std::string get_head_key() const { return fmt::format("{}/head", prefix); }
   [[nodiscard]] std::string get_record_key(LogPosition position) const {
@@ -53,7 +55,7 @@ struct LogKeys {
   }
 };
 
-inline constexpr LogKeys kCommitLog{"gridse/commit", "CommitRecord", false};
-inline constexpr LogKeys kTopologyLog{"gridse/topology", "TopologyRecord", true};
+inline constexpr LogKeys kCommitLog{"gridse/commit", "CommitRecord", false, false};
+inline constexpr LogKeys kTopologyLog{"gridse/topology", "TopologyRecord", true, true};
 
 }  // namespace gridse::protocol

@@ -118,17 +118,22 @@ void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& ke
   });
 }
 
-void read_next_range(Environment& environment, const RecordQuery& query, std::size_t range_count,
+// etcd visits every key of a range, whatever its limit, so a range without an end costs it the whole rest of the log.
+// With `is_bounded`, the range has only `range_count` positions. If those lack a record, an unbounded one follows. That
+// is cheap at the end of the log, and passes any gap.
+void read_next_range(Environment& environment, const RecordQuery& query, std::size_t range_count, bool is_bounded,
                      const std::shared_ptr<StoredRecords>& stored,
                      const std::function<void(std::optional<StoredRecords>)>& callback) {
   const LogKeys& keys = query.keys;
   const LogPosition position =
       stored->records.empty() ? query.first_position : parse_key_position(stored->records.back().key) + 1;
   range_count = std::min(range_count, query.count_limit - stored->records.size());
+  const LogPosition end_position =
+      is_bounded ? position + std::min(static_cast<LogPosition>(range_count), kEndPosition - position) : kEndPosition;
   Transaction transaction{
       .on_success = {RangeOperation{keys.get_archive_key(position), keys.get_archive_key(kEndPosition),
                                     static_cast<std::int64_t>(std::min(kMaxRangeCount, query.count_limit))},
-                     RangeOperation{keys.get_record_key(position), keys.get_record_key(kEndPosition),
+                     RangeOperation{keys.get_record_key(position), keys.get_record_key(end_position),
                                     static_cast<std::int64_t>(range_count)}}};
   environment.run_transaction(std::move(transaction), [=, &environment](std::optional<TransactionResult> result) {
     if (!result) {
@@ -146,11 +151,14 @@ void read_next_range(Environment& environment, const RecordQuery& query, std::si
       stored->byte_count += record->value.size();
       stored->records.push_back(std::move(*record));
     }
-    if (records.size() < range_count || stored->records.size() == query.count_limit ||
+    const bool is_short = records.size() < range_count;
+    if ((is_short && !is_bounded) || !stored->next_archives.empty() || stored->records.size() == query.count_limit ||
         stored->byte_count >= query.byte_limit) {
       callback(std::move(*stored));
     } else {
-      read_next_range(environment, query, std::max<std::size_t>(kLogPageBytes / largest_size, 1), stored, callback);
+      read_next_range(environment, query,
+                      is_short ? range_count : std::max<std::size_t>(kLogPageBytes / largest_size, 1),
+                      query.keys.has_consecutive_positions && !is_short, stored, callback);
     }
   });
 }
@@ -160,7 +168,7 @@ void read_next_range(Environment& environment, const RecordQuery& query, std::si
 void read_stored_records(Environment& environment, const RecordQuery& query,
                          const std::function<void(std::optional<StoredRecords>)>& callback) {
   read_next_range(environment, query, query.keys.has_large_records ? kFirstRangeCount : query.count_limit,
-                  std::make_shared<StoredRecords>(), callback);
+                  query.keys.has_consecutive_positions, std::make_shared<StoredRecords>(), callback);
 }
 
 std::vector<Operation> make_head_reads() {
