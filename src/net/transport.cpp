@@ -21,6 +21,7 @@ constexpr std::size_t kWriteWindowBytes = std::size_t{1} << 20;
 struct QueuedMessage {
   SharedBytes payload;
   Clock::time_point expiry_time;
+  std::optional<std::int64_t> expiry_key;
 };
 
 struct Peer {
@@ -174,7 +175,8 @@ Transport::~Transport() {
 
 const std::string& Transport::get_node_name() const { return state_->options.node_name; }
 
-void Transport::send_message(const std::string& peer_name, SharedBytes payload) {
+void Transport::send_message(const std::string& peer_name, SharedBytes payload,
+                             std::optional<std::int64_t> expiry_key) {
   const TransportOptions& options = state_->options;
   if (payload->size() > options.max_message_bytes) {
     spdlog::error("dropped a message of {} bytes to {}: max_message_bytes is {}", payload->size(), peer_name,
@@ -197,9 +199,20 @@ void Transport::send_message(const std::string& peer_name, SharedBytes payload) 
   while (!peer.queue.empty() && peer.queued_bytes > options.max_queue_bytes) {
     peer.pop_message();
   }
-  peer.queue.push_back({.payload = std::move(payload), .expiry_time = Clock::now() + options.queue_timeout});
+  peer.queue.push_back(
+      {.payload = std::move(payload), .expiry_time = Clock::now() + options.queue_timeout, .expiry_key = expiry_key});
   peer.flush_queue();
   state_->connect_if_needed(peer);
+}
+
+void Transport::drop_messages_up_to(std::int64_t last_key) {
+  for (auto& [name, peer] : state_->peers) {
+    std::erase_if(peer.queue, [&queued_bytes = peer.queued_bytes, last_key](const QueuedMessage& message) {
+      const bool is_expired = message.expiry_key && *message.expiry_key <= last_key;
+      queued_bytes -= is_expired ? message.payload->size() : 0;
+      return is_expired;
+    });
+  }
 }
 
 std::vector<std::string> Transport::list_unreachable_peers(Duration timeout) const {

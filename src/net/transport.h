@@ -55,7 +55,10 @@ class Transport {
   [[nodiscard]] const std::string& get_node_name() const;
 
   // Never blocks. `peer_name` may be this node's name. A message to a name that is not in `addresses` is lost.
-  void send_message(const std::string& peer_name, SharedBytes payload);
+  void send_message(const std::string& peer_name, SharedBytes payload,
+                    std::optional<std::int64_t> expiry_key = std::nullopt);
+  // Drops the messages that still wait for a slow or absent peer, and have an `expiry_key` up to `last_key`.
+  void drop_messages_up_to(std::int64_t last_key);
   // Returns the peers to which connections have failed for `timeout`, most recently within `timeout`.
   [[nodiscard]] std::vector<std::string> list_unreachable_peers(Duration timeout) const;
   // Adds an entry to `addresses`. Does nothing if the name has one.

@@ -134,7 +134,14 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
     : loop_(loop),
       core_count_(std::max(static_cast<int>(count_available_cores(config, node)), 1)),
       trace_(node.name),
-      transport_(loop, make_transport_options(config, node), make_message_decoder(trace_, std::move(on_message))),
+      expiry_(config.describe_cluster().period),
+      transport_(loop, make_transport_options(config, node),
+                 make_message_decoder(trace_,
+                                      [this, on_message = std::move(on_message)](const std::string& sender,
+                                                                                 const protocol::Envelope& message) {
+                                        drop_expired_messages(message);
+                                        on_message(sender, message);
+                                      })),
       etcd_credentials_(loop, config, node),
       etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
@@ -195,7 +202,14 @@ std::uint64_t ProcessEnvironment::generate_random_number() { return random_engin
 
 void ProcessEnvironment::send_message(const std::string& node_name, const protocol::Envelope& message) {
   trace_.record_message("send", message, node_name);
-  transport_.send_message(node_name, net::share_bytes(message.SerializeAsString()));
+  drop_expired_messages(message);
+  transport_.send_message(node_name, net::share_bytes(message.SerializeAsString()), expiry_.find_expiry_id(message));
+}
+
+void ProcessEnvironment::drop_expired_messages(const protocol::Envelope& message) {
+  if (expiry_.record_message(message)) {
+    transport_.drop_messages_up_to(expiry_.get_expired_snapshot_id());
+  }
 }
 
 void ProcessEnvironment::run_compute_task(Callback task, Callback completion) {

@@ -10,6 +10,7 @@
 
 #include "cluster/environment.h"
 #include "cluster/membership/membership.h"
+#include "cluster/message_expiry.h"
 #include "net/transport.h"
 #include "node/config.h"
 #include "node/etcd_credentials.h"
@@ -52,12 +53,14 @@ class ProcessEnvironment : public protocol::Environment {
   void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;
 
  private:
+  void drop_expired_messages(const protocol::Envelope& message);
   void run_task(ThreadPool& pool, std::string_view pool_name, protocol::Callback task, protocol::Callback completion);
 
   net::EventLoop& loop_;
   int core_count_;
   protocol::Membership membership_;
   EventTrace trace_;
+  protocol::MessageExpiry expiry_;
   net::Transport transport_;
   EtcdCredentials etcd_credentials_;
   storage::EtcdClient etcd_client_;

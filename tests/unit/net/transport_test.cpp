@@ -116,6 +116,20 @@ TEST_F(TransportTest, DropsOldestMessagesFromFullQueue) {
   EXPECT_THAT(received_, ElementsAre("a:3", "a:4"));
 }
 
+TEST_F(TransportTest, DropsExpiredMessagesThatWaitBehindALargeOne) {
+  const auto a = start_node("a");
+  const auto b = start_node("b");
+  a->send_message("b", share_bytes("connected"));
+  wait_for_messages(1);
+  a->send_message("b", share_bytes(std::string(std::size_t{64} << 20, 'x')));
+  a->send_message("b", share_bytes("expired"), /*expiry_key=*/1);
+  a->send_message("b", share_bytes("permanent"));
+  a->send_message("b", share_bytes("current"), /*expiry_key=*/2);
+  a->drop_messages_up_to(1);
+  wait_for_messages(4);
+  EXPECT_THAT(std::span(received_).subspan(2), ElementsAre("a:permanent", "a:current"));
+}
+
 TEST_F(TransportTest, DropsQueueWhenConnectionAttemptFails) {
   const auto a = start_node("a");
   {
