@@ -6,6 +6,7 @@
 
 #include "cluster/log_keys.h"
 #include "cluster/membership/membership.h"
+#include "coordinator/placement/feeder_bundles.h"
 
 namespace gridse::protocol {
 namespace {
@@ -47,6 +48,9 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
   peer_missed_counts_.erase(sender);
   if (const auto entry = workers_.find(sender); entry != workers_.end()) {
     WorkerState& worker = entry->second;
+    if (worker.has_been_heard && heartbeat.has_loaded_plans()) {
+      eviction_timeout_.record_silence(worker.shared_missed_count);
+    }
     worker.missed_count = worker.shared_missed_count = 0;
     worker.has_been_heard = true;
     worker.has_loaded_plans = heartbeat.has_loaded_plans();
@@ -55,6 +59,13 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
       send_assignment(sender);
     }
   }
+  index_.visit_workers(heartbeat.loaded_workers(), [this](const std::string& name) {
+    WorkerState& worker = workers_.at(name);
+    worker.has_loaded_plans = true;
+    if (worker.has_been_heard) {
+      eviction_timeout_.record_silence(worker.shared_missed_count);
+    }
+  });
   const bool is_from_peer = !heartbeat.has_loaded_workers();
   index_.visit_workers(heartbeat.heard_workers(), [&](const std::string& name) {
     WorkerState& worker = workers_.at(name);
@@ -62,8 +73,6 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
     worker.shared_missed_count = 0;
     worker.has_been_heard = true;
   });
-  index_.visit_workers(heartbeat.loaded_workers(),
-                       [this](const std::string& name) { workers_.at(name).has_loaded_plans = true; });
   // The order of a protobuf map differs between runs.
   for (const auto& [name, forwarded] :
        std::map<std::string, Heartbeat>(heartbeat.worker_heartbeats().begin(), heartbeat.worker_heartbeats().end())) {
@@ -72,7 +81,8 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
 }
 
 void WorkerPool::start_interval() {
-  const auto increment_count = [](int& count) { count = std::min(count + 1, kMissedHeartbeatLimit + 1); };
+  const auto increment_count = [](int& count) { count = std::min(count + 1, EvictionTimeout::kMaxLimit + 1); };
+  eviction_timeout_.start_interval();
   increment_count(intervals_since_placement_);
   intervals_with_quorum_ =
       context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, kMissedHeartbeatLimit) : 0;
@@ -133,7 +143,10 @@ void WorkerPool::advance_pool() {
   if (is_placement_check_due_ &&
       (!has_placement || !is_ready_ || !context_.is_time_confirmed() || check_idle_phase())) {
     is_placement_check_due_ = false;
-    update_placement(*topology->layout);
+    if (std::exchange(bundled_layout_, topology->layout) != topology->layout) {
+      bundles_ = bundle_feeders(*topology->layout);
+    }
+    update_placement(bundles_);
   }
 }
 
@@ -229,8 +242,9 @@ std::vector<NodeDescription> WorkerPool::get_live_workers() const {
   std::vector<NodeDescription> live_workers = context_.cluster.get_nodes(NodeRole::kWorker);
   std::erase_if(live_workers, [&](const NodeDescription& node) {
     const WorkerState& worker = workers_.at(node.name);
-    return worker.shared_missed_count > kMissedHeartbeatLimit ||
-           (!worker.has_been_heard && !placed_workers.contains(node.name));
+    return placed_workers.contains(node.name)
+               ? worker.shared_missed_count > eviction_timeout_.get_missed_count_limit()
+               : !worker.has_been_heard || worker.shared_missed_count > kMissedHeartbeatLimit;
   });
   return live_workers;
 }

@@ -9,6 +9,7 @@
 #include "cluster/worker_index.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/placement/cost_model.h"
+#include "coordinator/placement/eviction_timeout.h"
 #include "coordinator/placement/rebalance_backoff.h"
 
 namespace gridse::protocol {
@@ -57,11 +58,15 @@ class WorkerPool {
   int intervals_with_quorum_ = 0;
   // By coordinator: the intervals since its last direct heartbeat.
   std::map<std::string, int> peer_missed_counts_;
+  EvictionTimeout eviction_timeout_;
   CostModel costs_;
   RebalanceBackoff rebalance_backoff_{context_.cluster.period};
   // The placement revision and the layout of the assignments.
   std::int64_t assigned_revision_ = 0;
   std::shared_ptr<const Layout> assigned_layout_;
+  // The result of bundle_feeders, and its argument.
+  Layout bundles_;
+  std::shared_ptr<const Layout> bundled_layout_;
   // The model version, and the digests of the calibration and the load priors.
   std::tuple<TopologyVersion, Digest, Digest> assigned_sources_;
   bool is_placement_check_due_ = false;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "coordinator/placement/cost_model.h"
+#include "coordinator/placement/feeder_bundles.h"
 #include "coordinator/placement/rebalance_backoff.h"
 
 namespace gridse::protocol {
@@ -313,6 +314,28 @@ TEST_P(MeasuredPlacementTest, StaysBalancedAndRarelyMovesWithOtherSeeds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, MeasuredPlacementTest, testing::Values(5, 10, 40));
+
+TEST(FeederBundlesTest, SmallLayoutHasOneBundlePerFeeder) {
+  EXPECT_EQ(bundle_feeders(make_layout()).SerializeAsString(), make_layout().SerializeAsString());
+}
+
+TEST(FeederBundlesTest, BundlesAreBoundedKeepTheCostAndSurviveARemovedFeeder) {
+  Layout layout = make_layout(200'000);
+  const auto sum_costs = [](const Layout& summed) {
+    std::uint64_t cost = 0;
+    for (const FeederLayout& feeder : summed.feeders()) {
+      cost += feeder.cost();
+    }
+    return cost;
+  };
+  const Layout bundles = bundle_feeders(layout);
+  EXPECT_LE(bundles.feeders_size(), kPlacementEntryLimit);
+  EXPECT_GT(bundles.feeders_size(), kPlacementEntryLimit / 2);
+  EXPECT_EQ(sum_costs(bundles), sum_costs(layout));
+  layout.mutable_feeders()->DeleteSubrange(bundles.feeders(1).feeder_id() + 1, 1);
+  EXPECT_TRUE(std::ranges::equal(bundle_feeders(layout).feeders(), bundles.feeders(), {}, &FeederLayout::feeder_id,
+                                 &FeederLayout::feeder_id));
+}
 
 }  // namespace
 }  // namespace gridse::protocol
