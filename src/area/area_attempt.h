@@ -50,6 +50,11 @@ class AreaAttempt final : public Attempt {
     return factors_.contains(feeder_id) && (newest_solve_ == nullptr || !newest_solve_->shards.contains(feeder_id));
   }
 
+  [[nodiscard]] bool has_sent_corrections() const { return newest_solve_ != nullptr; }
+  [[nodiscard]] bool awaits_shards() const {
+    return newest_solve_ != nullptr && newest_solve_->shards.size() < factors_.size();
+  }
+
   [[nodiscard]] bool lacks_known_frame() const;
   [[nodiscard]] const FactorSelection& get_factors() const { return factors_; }
 

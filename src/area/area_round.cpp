@@ -32,6 +32,7 @@ void AreaRound::add_registry_reply(const std::string& registry, const FrameNotic
 void AreaRound::add_factor(const std::string& worker, const FactorReport& report) {
   if (inputs_.slots.add_factor(worker, report)) {
     round_.record_progress();
+    load_meter_.record_result();
   }
   round_.schedule_advance();
 }
@@ -40,6 +41,7 @@ void AreaRound::add_shard(const ShardReport& report) {
   for (AreaAttempt& attempt : list_running_attempts()) {
     if (attempt.add_shard(report)) {
       round_.record_progress();
+      load_meter_.record_result();
       round_.schedule_advance();
     }
   }
@@ -57,10 +59,34 @@ std::vector<Attempt*> AreaRound::list_attempts() {
 }
 
 bool AreaRound::has_unfinished_child() const {
-  return std::ranges::any_of(admitted_feeders_, [this](const FeederLayout* feeder) {
-    const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder);
-    return !factor || !inputs_.slots.has_all_known_frames(*feeder, *factor);
-  });
+  return std::ranges::any_of(admitted_feeders_, [this](const FeederLayout* feeder) { return lacks_pass(*feeder); });
+}
+
+bool AreaRound::lacks_pass(const FeederLayout& feeder) const {
+  const std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(feeder);
+  return !factor || !inputs_.slots.has_all_known_frames(feeder, *factor);
+}
+
+bool AreaRound::is_pass_due(const FeederLayout& feeder) const {
+  return has_passed_input_cutoff_ || is_substitute() || std::ranges::all_of(feeder.streams(), [this](Index stream) {
+           return inputs_.slots.has_frame(stream) || inputs_.silent_streams.contains(stream);
+         });
+}
+
+void AreaRound::report_load() {
+  const std::list<AreaAttempt>& attempts = list_running_attempts();
+  const auto awaits_pass = [this](const FeederLayout* feeder) {
+    return (is_speculating_ || is_pass_due(*feeder)) && lacks_pass(*feeder);
+  };
+  LoadMeter::Awaited awaited = LoadMeter::Awaited::kNothing;
+  if (attempts.empty() && std::ranges::any_of(admitted_feeders_, awaits_pass)) {
+    awaited = LoadMeter::Awaited::kPasses;
+  } else if (const auto newest =
+                 std::ranges::find_if(attempts.rbegin(), attempts.rend(), &AreaAttempt::has_sent_corrections);
+             newest != attempts.rend() && newest->awaits_shards()) {
+    awaited = LoadMeter::Awaited::kShards;
+  }
+  load_meter_.advance_meter(awaited, [this] { return has_unfinished_child(); });
 }
 
 // The slots are kept: the factors of the feeders that the new version leaves unchanged are still valid.
@@ -116,7 +142,7 @@ bool AreaRound::check_next_attempt_due() {
 // A worker starts a pass by itself once it has a slice of every stream. Any other pass needs a request.
 void AreaRound::update_expectations() {
   HostContext& host = round_.host;
-  const LoadShedding& shedding = host.view.get_load_shedding();
+  const LoadShedding& shedding = host.view.get_area_shedding(round_.range.first);
   StreamSet silent_streams =
       host.streams.find_silent_streams(host.previous.get_manifest(), round_.topology, round_.snapshot_id);
   if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() && inputs_.silent_streams == silent_streams) {
@@ -124,7 +150,7 @@ void AreaRound::update_expectations() {
   }
   shedding_ = shedding;
   inputs_.silent_streams = std::move(silent_streams);
-  inputs_.admitted = select_admitted_feeders(shedding, round_.snapshot_id, *inputs_.layout);
+  inputs_.admitted = select_admitted_feeders(shedding.shed_fraction(), round_.snapshot_id, *inputs_.layout);
   admitted_feeders_.clear();
   unsettled_index_ = 0;
   for (const FeederLayout& feeder : inputs_.layout->feeders()) {
@@ -142,17 +168,13 @@ void AreaRound::update_expectations() {
 }
 
 void AreaRound::send_due_requests() {
-  const auto is_pass_due = [this](const FeederLayout& feeder) {
-    return has_passed_input_cutoff_ || is_substitute() || std::ranges::all_of(feeder.streams(), [this](Index stream) {
-             return inputs_.slots.has_frame(stream) || inputs_.silent_streams.contains(stream);
-           });
-  };
+  const auto is_due = [this](const FeederLayout& feeder) { return is_pass_due(feeder); };
   if (!has_passed_input_cutoff_ &&
       round_.check_time_reached(round_.snapshot_id + round_.host.get_cutoffs().inputs.count())) {
     has_passed_input_cutoff_ = true;
     unconfirmed_areas_ = find_areas_with_absent_frames();
     round_.record_activity(round_.get_resend_interval());  // The wait must not count toward the passes that start now.
-    request_factors(is_pass_due);
+    request_factors(is_due);
   }
   // By then a gateway has decoded and announced a frame that reached it at the cutoff.
   if (has_passed_input_cutoff_ && !are_notices_overdue_ &&
@@ -163,7 +185,7 @@ void AreaRound::send_due_requests() {
   }
   while (round_.check_time_reached(round_.resend_time_ms)) {
     std::ranges::for_each(list_running_attempts(), &AreaAttempt::resend_corrections);
-    request_factors(is_pass_due);
+    request_factors(is_due);
     query_registries();
     round_.resend_time_ms = round_.host.get_time_ms() + round_.get_resend_interval().count();
   }
@@ -297,7 +319,7 @@ void AreaRound::start_attempt() {
 }
 
 // A frame or a switch that arrives later wastes a downward pass and its shards, and an overloaded cluster has no time
-// for that.
+// for that. An overloaded area among several speculates all the same, because the ranges above cannot without it.
 bool AreaRound::check_speculation_due() {
   const std::int64_t margin_ms = (round_.get_resend_interval() / 2).count();
   if (round_.host.view.get_load_shedding().is_overloaded() ||

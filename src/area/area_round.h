@@ -11,6 +11,7 @@
 // Once every awaited stream is later than it has recently been, the passes and a speculative attempt run without them.
 
 #include "area/area_attempt.h"
+#include "area/load_meter.h"
 #include "area/range_round.h"
 
 namespace gridse::protocol {
@@ -37,11 +38,14 @@ class AreaRound final : public RangeRound {
     return speculative_attempts_.empty() ? nullptr : &speculative_attempts_.front();
   }
   void add_eligible_frames(const FrameList& frames) override;
+  void report_load() override;
 
   std::list<AreaAttempt>& list_running_attempts() { return attempts_.empty() ? speculative_attempts_ : attempts_; }
   // A substitute for the hosts of the area receives no frame notices, and only the factors that it requests.
   [[nodiscard]] bool is_substitute() const;
   void update_expectations();
+  [[nodiscard]] bool is_pass_due(const FeederLayout& feeder) const;
+  [[nodiscard]] bool lacks_pass(const FeederLayout& feeder) const;
   void send_due_requests();
   void query_registries();
   [[nodiscard]] std::set<Index> find_areas_with_absent_frames() const;
@@ -59,6 +63,7 @@ class AreaRound final : public RangeRound {
   void advance_speculation();
 
   AreaInputs inputs_;
+  LoadMeter load_meter_{round_};
   std::list<AreaAttempt> attempts_;
   // At most one, and none after the first attempt.
   std::list<AreaAttempt> speculative_attempts_;

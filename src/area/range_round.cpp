@@ -1,5 +1,7 @@
 #include "area/range_round.h"
 
+#include <ranges>
+
 namespace gridse::protocol {
 
 void RangeRound::add_message(const std::string& sender, const RangeMessage& message) {
@@ -96,6 +98,7 @@ void RangeRound::advance_round() {
   } else {
     send_report();
     serve_requests();
+    report_load();
   }
 }
 
@@ -120,8 +123,10 @@ OfferStatus RangeRound::assess_attempt(const Attempt& attempt) {
 void RangeRound::add_offer(const Attempt& attempt, const OfferStatus& status, RangeOffer& offer) {
   offer = attempt.get_offer();
   *offer.mutable_status() = status;
+  const auto is_shed = [this](Index area) { return round_.host.view.get_area_shedding(area).shed_fraction() > 0; };
   if (offer.has_factor() && !get_gaps(status).has_stale_zone() &&
-      round_.host.view.get_load_shedding().shed_fraction() == 0 && pushed_offers_.insert(offer.digest()).second) {
+      std::ranges::none_of(std::views::iota(round_.range.first, round_.range.first + round_.range.count), is_shed) &&
+      pushed_offers_.insert(offer.digest()).second) {
     RangeRequest request;
     request.set_offer_digest(offer.digest());
     PendingRequest& pending = requests_[{round_.topology.version, compute_request_digest(request)}];

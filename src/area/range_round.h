@@ -37,6 +37,8 @@ class RangeRound {
   virtual void advance_selection() = 0;
   virtual void add_child_message(const std::string& /*sender*/, const RangeMessage& /*message*/) {}
   virtual void add_eligible_frames(const FrameList& frames) = 0;
+  // Below the root, at the end of each advance.
+  virtual void report_load() {}
 
   // Makes the attempt with the offer's digest the last one of `attempts`, and creates it if there is none. A
   // speculative attempt with another digest is discarded.

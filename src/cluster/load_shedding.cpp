@@ -8,15 +8,18 @@
 namespace gridse::protocol {
 namespace {
 
-// Shedding ends after this many snapshots without a sign of overload, even if a slow disk or jittering sources keep the
-// work time long.
-constexpr std::uint32_t kUnconfirmedCountLimit = 30;
+// A slow disk or jittering sources keep the work time long at any admitted fraction. So after this many snapshots
+// without a sign of overload, a probe increases the fraction in steps that double, from kFirstProbeStep. It stops once
+// the work time has used kProbeMarginShare of its margin to the commit cutoff, which the next step cannot exhaust.
+constexpr std::uint32_t kSnapshotsBeforeProbe = 8;
+constexpr double kFirstProbeStep = 0.1;
+constexpr double kProbeMarginShare = 0.25;
 // The work time need not be proportional to the admitted fraction, for example under a CPU quota. Once the full load
 // has failed although the extrapolated time fitted, that time must be this many times shorter, and until then
 // the fraction grows only by kCautiousGrowth.
 constexpr int kRepeatedRecoveryMargin = 2;
 constexpr double kCautiousGrowth = 1.15;
-// For a slow snapshot whose areas were busy for at most half of the commit cutoff.
+// The least growth in a slow snapshot, for an area that was busy for at most half of the commit cutoff.
 constexpr double kIdleAreaGrowth = 1.3;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
@@ -27,6 +30,50 @@ constexpr int kCandidateRangeCount = 4;
 double compute_growth(Duration work_duration, const Cutoffs& cutoffs) {
   const double headroom = cutoffs.commit * (5.0 / 6) / std::max(work_duration, Duration(1));
   return headroom < 1 ? headroom * headroom : std::sqrt(headroom);
+}
+
+Duration get_area_duration(const SnapshotLoad& load) { return load.busy_duration - load.tree_duration; }
+
+bool is_area_busy(const SnapshotLoad& load, const Cutoffs& cutoffs) {
+  return get_area_duration(load) > cutoffs.commit / 2;
+}
+
+// An area may take half of the commit cutoff, however slow the tree is.
+bool would_full_load_fit(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
+  const Duration limit = std::max(cutoffs.commit - load.tree_duration, cutoffs.commit / 2) /
+                         (state.has_tried_recovery() ? kRepeatedRecoveryMargin : 1);
+  return !load.is_unfinished && get_area_duration(load) / (1 - state.shed_fraction()) <= limit;
+}
+
+double compute_regular_growth(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
+  const bool is_tree_slow = !is_area_busy(load, cutoffs) && load.busy_duration > cutoffs.commit / 2;
+  if (load.is_unfinished) {
+    return is_tree_slow ? kIdleAreaGrowth : 1;
+  }
+  double growth = compute_growth(load.busy_duration, cutoffs);
+  if (!is_area_busy(load, cutoffs)) {
+    growth = std::max(growth, std::sqrt(cutoffs.commit / 2.0 / std::max(get_area_duration(load), Duration(1))));
+  }
+  growth = state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth;
+  return is_tree_slow ? std::max(growth, kIdleAreaGrowth) : growth;
+}
+
+// Sets the probe's fields of `next_state`. Returns the factor of its next step, or 0 if no probe is running.
+double advance_probe(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs,
+                     LoadShedding& next_state) {
+  const bool is_running = state.unconfirmed_count() >= kSnapshotsBeforeProbe && state.probe_baseline_ms() > 0;
+  const Duration baseline = is_running ? Duration(state.probe_baseline_ms()) : load.busy_duration;
+  if (is_running && load.busy_duration > baseline + ((cutoffs.commit - baseline) * kProbeMarginShare)) {
+    return 0;
+  }
+  const std::uint32_t count =
+      (is_running ? state.unconfirmed_count() : std::min(state.unconfirmed_count(), kSnapshotsBeforeProbe - 1)) + 1;
+  next_state.set_unconfirmed_count(count);
+  if (count < kSnapshotsBeforeProbe) {
+    return 0;
+  }
+  next_state.set_probe_baseline_ms(std::clamp(baseline, Duration(1), cutoffs.commit).count());
+  return 1 + std::ldexp(kFirstProbeStep, static_cast<int>(count - kSnapshotsBeforeProbe));
 }
 
 struct CandidateRange {
@@ -49,44 +96,45 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 }  // namespace
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  const Duration work_duration = load.busy_duration;
-  const bool are_areas_busy = work_duration - load.tree_duration > cutoffs.commit / 2;
-  const bool is_saturated = load.was_interrupted && are_areas_busy;
+  const bool is_saturated = load.was_interrupted && is_area_busy(load, cutoffs);
   const bool is_shedding = state.shed_fraction() > 0;
 
   LoadShedding next_state;
   next_state.set_is_overloaded(is_saturated || is_shedding);
-  next_state.set_unconfirmed_count(is_shedding && !is_saturated ? state.unconfirmed_count() + 1 : 0);
   next_state.set_has_tried_recovery(state.has_tried_recovery() && (state.is_overloaded() || is_saturated));
   if (!state.is_overloaded() && !is_shedding) {
     return next_state;
   }
   double fraction = 1 - state.shed_fraction();
   if (is_saturated) {
-    fraction *= std::min(compute_growth(work_duration, cutoffs), 0.5);
-  } else if (!is_shedding || next_state.unconfirmed_count() >= kUnconfirmedCountLimit) {
+    fraction *= std::min(compute_growth(load.busy_duration, cutoffs), 0.5);
+  } else if (!is_shedding) {
     fraction = 1;
-  } else if (!are_areas_busy && work_duration > cutoffs.commit / 2) {
-    fraction *= kIdleAreaGrowth;
-  } else if (!load.is_unfinished) {
-    const Duration limit = state.has_tried_recovery() ? cutoffs.commit / kRepeatedRecoveryMargin : cutoffs.commit;
-    const bool is_recovering = work_duration / fraction <= limit;
-    next_state.set_has_tried_recovery(state.has_tried_recovery() || is_recovering);
-    const double growth = compute_growth(work_duration, cutoffs);
-    fraction = is_recovering ? 1 : fraction * (state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth);
+  } else if (would_full_load_fit(state, load, cutoffs)) {
+    fraction = 1;
+    next_state.set_has_tried_recovery(true);
+  } else {
+    fraction *= std::max(compute_regular_growth(state, load, cutoffs), advance_probe(state, load, cutoffs, next_state));
   }
   next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
   return next_state;
 }
 
-AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId snapshot_id, const Layout& area) {
+const LoadShedding& select_area_shedding(const CommitRecord& head, Index area) {
+  const auto& states = head.area_shedding();
+  const auto state = std::partition_point(states.begin(), states.end(),
+                                          [area](const LoadShedding& entry) { return entry.area() < area; });
+  return state != states.end() && state->area() == area ? *state : head.load_shedding();
+}
+
+AdmittedFeeders select_admitted_feeders(double shed_fraction, SnapshotId snapshot_id, const Layout& area) {
   const int feeder_count = area.feeders_size();
-  if (state.shed_fraction() == 0 || feeder_count == 0) {
+  if (shed_fraction == 0 || feeder_count == 0) {
     return {.admitted_count = feeder_count, .feeder_count = feeder_count};
   }
   double admitted_cost = 0;
   for (const FeederLayout& feeder : area.feeders()) {
-    admitted_cost += (1 - state.shed_fraction()) * static_cast<double>(feeder.cost());
+    admitted_cost += (1 - shed_fraction) * static_cast<double>(feeder.cost());
   }
   // Every candidate has the drawn feeder, so that the best fit cannot favor some feeders and never admit others.
   const auto drawn_index = static_cast<int>(hash_key(snapshot_id) % feeder_count);

@@ -119,10 +119,11 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
 }
 
 bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
-  const LoadShedding& shedding = view_.get_load_shedding();
-  const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
+  const bool is_shedding =
+      view_.get_area_shedding(area_).shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
   const Receivers* receivers = is_shedding ? find_receivers(snapshot_id) : nullptr;
-  return receivers != nullptr && receivers->list_feeders(snapshot_id, stream, shedding).empty() &&
+  return receivers != nullptr &&
+         receivers->list_feeders(snapshot_id, stream, receivers->get_shed_fractions(view_)).empty() &&
          !receivers->list_feeders(snapshot_id, stream, {}).empty();
 }
 
@@ -142,6 +143,7 @@ const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_s
   Receivers receivers{layout.digest()};
   for (const Index area : list_receiving_areas(*index, area_)) {
     receivers.areas.push_back(view_.get_layouts().find_area(*index, area));
+    receivers.area_indices.push_back(area);
   }
   if (std::ranges::count(receivers.areas, nullptr) > 0) {
     return nullptr;
@@ -183,15 +185,27 @@ void FrameRouter::load_routes(const Receivers& receivers) {
 }
 
 std::vector<const FeederLayout*> FrameRouter::Receivers::list_feeders(SnapshotId snapshot_id, Index stream,
-                                                                      const LoadShedding& shedding) const {
+                                                                      const ShedFractions& shed_fractions) const {
   std::vector<const FeederLayout*> feeders;
   for (auto [entry, end] = feeder_indices.equal_range(stream); entry != end; ++entry) {
     const auto [area, index] = entry->second;
-    if (!select_admitted_feeders(shedding, snapshot_id, *areas[area]).is_shed(index)) {
+    const auto fraction = shed_fractions.find(area);
+    if (fraction == shed_fractions.end() ||
+        !select_admitted_feeders(fraction->second, snapshot_id, *areas[area]).is_shed(index)) {
       feeders.push_back(&areas[area]->feeders(index));
     }
   }
   return feeders;
+}
+
+FrameRouter::ShedFractions FrameRouter::Receivers::get_shed_fractions(const ClusterView& view) const {
+  ShedFractions fractions;
+  for (std::size_t area = 0; area < area_indices.size(); ++area) {
+    if (const double fraction = view.get_area_shedding(area_indices[area]).shed_fraction(); fraction > 0) {
+      fractions[area] = fraction;
+    }
+  }
+  return fractions;
 }
 
 void FrameRouter::route_frames() {
@@ -220,14 +234,14 @@ void FrameRouter::route_frame(FrameState& state) {
     state.sent_slices.clear();
     state.routed_basis = {};
   }
-  const std::tuple basis(receivers->layout_digest, view_.get_placement_revision(),
-                         view_.get_load_shedding().shed_fraction());
+  const ShedFractions shed_fractions = receivers->get_shed_fractions(view_);
+  const std::tuple basis(receivers->layout_digest, view_.get_placement_revision(), shed_fractions);
   if (std::exchange(state.routed_basis, basis) == basis) {
     return;
   }
   std::vector<SlicingJob::Delivery> deliveries;
   for (const FeederLayout* admitted :
-       receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, view_.get_load_shedding())) {
+       receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, shed_fractions)) {
     const FeederLayout& feeder = *admitted;
     const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder.plan());
     if (!routes) {

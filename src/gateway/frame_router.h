@@ -67,10 +67,13 @@ class FrameRouter {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
+  // By index into Receivers::areas, for the areas that shed feeders.
+  using ShedFractions = std::map<std::size_t, double>;
+
   struct FrameState {
     std::shared_ptr<const Frame> frame;
-    // The layout, placement revision and shed fraction under which every slice has been sent.
-    std::tuple<Digest, std::int64_t, double> routed_basis;
+    // The layout, placement revision and shed fractions under which every slice has been sent.
+    std::tuple<Digest, std::int64_t, ShedFractions> routed_basis;
     TopologyVersion tolerance_version = 0;
     // The worker and the plan digest of each that has been sent with those tolerances.
     std::vector<std::pair<std::string, Digest>> sent_slices;
@@ -83,12 +86,14 @@ class FrameRouter {
     Digest layout_digest;
     std::vector<std::shared_ptr<const Layout>> areas;
 
+    std::vector<Index> area_indices;
     // By stream: indices into `areas` and into the feeders of that area.
     std::multimap<Index, std::pair<std::size_t, int>> feeder_indices;
 
-    // Returns the feeders with a sensor of `stream` that `shedding` admits.
+    // Returns the feeders with a sensor of `stream` that are not shed.
     [[nodiscard]] std::vector<const FeederLayout*> list_feeders(SnapshotId snapshot_id, Index stream,
-                                                                const LoadShedding& shedding) const;
+                                                                const ShedFractions& shed_fractions) const;
+    [[nodiscard]] ShedFractions get_shed_fractions(const ClusterView& view) const;
   };
 
   // Returns nullptr while they are loading, and if the snapshot has another model. Until the snapshot's version is

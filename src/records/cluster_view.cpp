@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/load_shedding.h"
 #include "cluster/log_keys.h"
 #include "cluster/schema/messages.pb.h"
 #include "common/invariant.h"
@@ -78,6 +79,10 @@ void ClusterView::apply_heads(const LogHeads& heads) {
 
 bool ClusterView::has_contact(Duration maximum_age) const {
   return last_contact_time_ && environment_.get_monotonic_time() - *last_contact_time_ <= maximum_age;
+}
+
+const LoadShedding& ClusterView::get_area_shedding(Index area) const {
+  return select_area_shedding(heads_.commit ? heads_.commit->record : CommitRecord::default_instance(), area);
 }
 
 const TopologyRecord* ClusterView::find_topology_record(SnapshotId undecided_snapshot_id) {
@@ -201,10 +206,12 @@ std::shared_ptr<const ModelActivation> ClusterView::find_activation(const Topolo
 }
 
 const FeederPlacement* ClusterView::find_placement(Id feeder_id) const {
-  const FeederPlacement* placed = find_feeder_placement(placement_, feeder_id);
-  return placed != nullptr || placement_.feeders().empty()
-             ? placed
-             : &placement_.feeders(static_cast<int>(hash_key(feeder_id) % placement_.feeders_size()));
+  const auto& feeders = placement_.feeders();
+  if (feeders.empty()) {
+    return nullptr;
+  }
+  return &*std::prev(std::partition_point(feeders.begin() + 1, feeders.end(),
+                                          [feeder_id](const auto& entry) { return entry.feeder_id() <= feeder_id; }));
 }
 
 std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {

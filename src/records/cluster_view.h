@@ -60,6 +60,8 @@ class ClusterView {
   [[nodiscard]] const LoadShedding& get_load_shedding() const {
     return heads_.commit ? heads_.commit->record.load_shedding() : LoadShedding::default_instance();
   }
+  // The area's own state, or else the previous function's.
+  [[nodiscard]] const LoadShedding& get_area_shedding(Index area) const;
   // Both are of the newest topology version. The second has no digest while no feeder is calibrated.
   [[nodiscard]] const ToleranceRecord& get_tolerances() const {
     return heads_.topology ? heads_.topology->record.tolerances() : ToleranceRecord::default_instance();
@@ -96,7 +98,7 @@ class ClusterView {
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
   // 0 until a placement exists.
   [[nodiscard]] std::int64_t get_placement_revision() const { return placement_revision_; }
-  // A feeder that a switch has just created runs on the workers of another until the placement lists it.
+  // A feeder that the placement does not list runs on the workers of the listed one before it, or else of the first.
   // Without any placement the result is nullptr or empty.
   [[nodiscard]] const FeederPlacement* find_placement(Id feeder_id) const;
   [[nodiscard]] std::vector<std::string> get_workers(Id feeder_id) const;

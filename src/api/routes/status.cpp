@@ -87,8 +87,19 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
   return nodes;
 }
 
-std::string describe_shedding(const protocol::LoadShedding& shedding) {
-  return fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction());
+void add_shedding_problems(const protocol::CommitRecord& head, std::vector<std::string>& problems) {
+  if (const double fraction = head.load_shedding().shed_fraction(); fraction > 0) {
+    problems.push_back(fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * fraction));
+  }
+  std::vector<std::string> areas;
+  for (const protocol::LoadShedding& state : head.area_shedding()) {
+    if (state.shed_fraction() > 0) {
+      areas.push_back(fmt::format("{:.0f}% in area {}", 100 * state.shed_fraction(), state.area()));
+    }
+  }
+  if (!areas.empty()) {
+    problems.push_back(fmt::format("the cluster is overloaded and sheds feeders: {}", fmt::join(areas, ", ")));
+  }
 }
 
 // A link can be cut between two nodes that this gateway reaches.
@@ -247,8 +258,8 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
                                            expected_count)) {
     problems.emplace_back("a feeder has all of its workers in one site");
   }
-  if (status.heads && status.heads->commit && status.heads->commit->record.load_shedding().shed_fraction() > 0) {
-    problems.push_back(describe_shedding(status.heads->commit->record.load_shedding()));
+  if (status.heads && status.heads->commit) {
+    add_shedding_problems(status.heads->commit->record, problems);
   }
   return problems;
 }

@@ -14,8 +14,8 @@ TEST(LoadSheddingTest, StartsAtTheSecondSaturatedSnapshotAndEndsEvenIfEveryPubli
     state = update_load_shedding(state, {.busy_duration = Duration(1300), .was_interrupted = true}, {});
     EXPECT_EQ(state.shed_fraction(), expected_fraction);
   }
-  for (int index = 0; index < 45; ++index) {
-    EXPECT_TRUE(index > 25 || state.shed_fraction() > 0.9);
+  for (int index = 0; index < 15; ++index) {
+    EXPECT_TRUE(index > 7 || state.shed_fraction() > 0.9);
     state = update_load_shedding(state, {.busy_duration = Duration(1300)}, {});
   }
   EXPECT_EQ(state.shed_fraction(), 0);
@@ -77,18 +77,35 @@ TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
 
 TEST(LoadSheddingTest, ConvergesToTimelyCommitsAndEndsWithTheFirstFastSnapshot) {
   LoadShedding state;
-  Duration work(0);
+  Duration total_work(0);
   for (int index = 0; index < 125; ++index) {
-    work = Duration(static_cast<int>(800 + (1600 * (1 - state.shed_fraction()))));
+    const auto work = Duration(static_cast<int>(800 + (1600 * (1 - state.shed_fraction()))));
     const bool is_late = work > Cutoffs().commit;
     state = update_load_shedding(
         state,
         {.busy_duration = std::min(work, Cutoffs().commit), .is_unfinished = is_late, .was_interrupted = is_late}, {});
-    // After 30 timely snapshots the full load is tried again, which costs two.
-    EXPECT_EQ(is_late, index == 0 || index % 32 == 1 || index % 32 == 2) << index;
+    EXPECT_EQ(is_late, index < 3) << index;
+    total_work += index >= 25 ? work : Duration(0);
   }
-  EXPECT_NEAR(work.count(), 1175, 75);
+  EXPECT_NEAR(total_work.count() / 100, 1175, 75);
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
+}
+
+TEST(LoadSheddingTest, ProbesOfALastingOverloadCostNoSnapshot) {
+  for (const int fixed_ms : {0, 300, 600, 900, 1100}) {
+    for (const int proportional_ms : {1500, 2500, 4000}) {
+      LoadShedding state;
+      for (int index = 0; index < 200; ++index) {
+        const Duration work(static_cast<int>(fixed_ms + (proportional_ms * (1 - state.shed_fraction()))));
+        const bool is_late = work > Cutoffs().commit;
+        EXPECT_FALSE(is_late && index >= 6) << fixed_ms << " " << proportional_ms << " " << index;
+        state = update_load_shedding(
+            state,
+            {.busy_duration = std::min(work, Cutoffs().commit), .is_unfinished = is_late, .was_interrupted = is_late},
+            {});
+      }
+    }
+  }
 }
 
 TEST(LoadSheddingTest, AdmitsTheLargestFeederAsOftenAsItsTurnComes) {
@@ -96,12 +113,10 @@ TEST(LoadSheddingTest, AdmitsTheLargestFeederAsOftenAsItsTurnComes) {
   for (const int cost : {100, 20, 25, 30}) {
     area.add_feeders()->set_cost(cost);
   }
-  LoadShedding state;
-  state.set_shed_fraction(0.85);
   std::array<int, 4> admission_counts{};
   for (SnapshotId snapshot_id = 0; snapshot_id < 200'000; snapshot_id += 2000) {
     for (int index = 0; index < area.feeders_size(); ++index) {
-      admission_counts.at(index) += select_admitted_feeders(state, snapshot_id, area).is_shed(index) ? 0 : 1;
+      admission_counts.at(index) += select_admitted_feeders(0.85, snapshot_id, area).is_shed(index) ? 0 : 1;
     }
   }
   EXPECT_GE(std::ranges::min(admission_counts), 20);
@@ -112,11 +127,9 @@ TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
   for (int index = 0; index < 40; ++index) {
     area.add_feeders()->set_cost(index % 10 == 0 ? 91 : 1);
   }
-  LoadShedding state;
-  state.set_shed_fraction(0.75);
   std::set<int> admitted_indices;
   for (SnapshotId snapshot_id = 0; snapshot_id < 100'000; snapshot_id += 2000) {
-    const AdmittedFeeders admitted = select_admitted_feeders(state, snapshot_id, area);
+    const AdmittedFeeders admitted = select_admitted_feeders(0.75, snapshot_id, area);
     std::uint64_t cost = 0;
     for (int index = 0; index < area.feeders_size(); ++index) {
       if (!admitted.is_shed(index)) {
