@@ -130,7 +130,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     describe_supply(model, *table, selection.explanation, problem);
     tie_sides = describe_ties(model, *table, selection.explanation);
     pass.alternative_currents = describe_flow_faults(model, *table, selection, problem);
-    pass.weighing = weigh_without_borders(model, std::move(*table), selection);
+    pass.weighing = weigh_without_borders(model, *table, selection);
   }
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
   pass.level->set_tie_sides(std::move(tie_sides));
@@ -207,7 +207,7 @@ Mixture mix_hypotheses(const FeederModel& model, const FeederPass& pass, std::sp
     return compute_mixture(model, *pass.weighing, zones, correction, covers_outages);
   std::optional<HypothesisTable> table = build_table(model, pass);
   if (!table) return {};
-  return compute_mixture(model, weigh_with_borders(model, std::move(*table), zones, correction), zones, correction,
+  return compute_mixture(model, weigh_with_borders(model, *table, zones, correction), zones, correction,
                          covers_outages);
 }
 

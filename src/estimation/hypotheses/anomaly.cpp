@@ -42,24 +42,20 @@ class AnomalyLanes {
                                }).first;
       return sum;
     };
-    const auto gather_column = [&](const auto& get_covariance, std::size_t column) {
-      return gather_field([&](const Anomaly& anomaly) { return get_field<Vector2>(get_covariance(anomaly), column); });
-    };
-    const auto get_own = [&](const Anomaly& anomaly) -> const Matrix2& {
-      return model.get_covariance(anomaly.node_, anomaly.quantity_, anomaly.quantity_);
+    const auto gather_own = [&](Index column) {
+      return gather_field([&](const Anomaly& anomaly) {
+        return model.get_covariances(anomaly.node_, anomaly.quantity_, anomaly.quantity_ + column);
+      });
     };
     // Only an anomaly of a drop has an injection.
-    const auto get_cross = [&](const Anomaly& anomaly) -> const Matrix2& {
-      return model.get_covariance(anomaly.node_, kBalanceMultiplier, kDropMultiplier);
+    const auto gather_balance = [&](Index row) {
+      return gather_field(
+          [&](const Anomaly& anomaly) { return model.get_covariances(anomaly.node_, row, kBalanceMultiplier); });
     };
-    const auto get_balance = [&](const Anomaly& anomaly) -> const Matrix2& {
-      return model.get_covariance(anomaly.node_, kBalanceMultiplier, kBalanceMultiplier);
-    };
-    const Real cross =
-        (gather_column(get_cross, 0).first * rows(0, 0)) + (gather_column(get_cross, 1).first * rows(0, 1));
+    const Real cross = (rows * gather_balance(kDropMultiplier)).first;
     Projection projection{
-        rows.transform_covariance({gather_column(get_own, 0), gather_column(get_own, 1)})
-            .add_diagonal({injection * ((2 * cross) + (injection * gather_column(get_balance, 0).first)), Real{}}),
+        rows.transform_covariance({gather_own(0), gather_own(1)})
+            .add_diagonal({injection * ((2 * cross) + (injection * gather_balance(kBalanceMultiplier).first)), Real{}}),
         project(model.get_means().data())};
     const double* factor = pivots.lower.data();
     for (std::size_t row = 0; const PivotColumns::Entry& pivot : pivots.entries) {
@@ -85,6 +81,19 @@ class AnomalyLanes {
     return (bound_logarithm(weight.first * determinant) + weight.second + (residual.first * weighted.first) +
             (residual.second * weighted.second)) *
            -0.5;
+  }
+
+  [[nodiscard]] BasicPivotScore<Real> score_pivots(const Projection& projection) const {
+    const Pair curvature = gather_field([](const Anomaly& anomaly) { return anomaly.curvatures_.data(); });
+    const Block system = projection.covariance.add_diagonal(curvature);
+    const Pair residual =
+        gather_field([](const Anomaly& anomaly) { return anomaly.targets_.data(); }) - projection.mean;
+    const Real factor = system(0, 1) * (1 / system(0, 0));
+    BasicPivotScore<Real> score;
+    score.add_pivot(curvature.first, system(0, 0), residual.first);
+    score.add_pivot(curvature.second, system(1, 1) - (system(0, 1) * factor),
+                    residual.second - (residual.first * factor));
+    return score;
   }
 
  private:
@@ -175,22 +184,30 @@ std::vector<Anomaly::Projection> project_anomalies(const Fit& fit, std::span<con
   return projections;
 }
 
-std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,
-                                                 double min_gain) {
-  std::vector<const Hypothesis*> compact;
-  std::vector<const Hypothesis*> others;
-  for (const Hypothesis& candidate : candidates) {
-    auto& list = candidate.compact_form == nullptr ? others : compact;
-    list.reserve(candidates.size());
-    list.push_back(&candidate);
+ScratchBuffer<double> compute_gains(Fit& fit, std::span<const Hypothesis> candidates, double min_gain) {
+  ScratchBuffer<double> gains(candidates.size());
+  ScratchBuffer<Index> compact(candidates.size());
+  std::size_t count = 0;
+  for (Index index = 0; const Hypothesis& candidate : candidates) {
+    if (candidate.compact_form == nullptr) {
+      gains[index++] = fit.compute_gain(candidate);
+    } else {
+      compact[count++] = index++;
+    }
   }
-  if (compact.empty()) return others;
-  const auto indices =
-      select_supported(fit, compact.size(), [&](std::size_t index) { return compact[index]->compact_form; }, min_gain);
-  std::ranges::transform(indices, compact.begin(), [&](Index index) { return compact[index]; });
-  std::vector<const Hypothesis*> supported(others.size() + indices.size());
-  std::ranges::merge(others, std::span(compact).first(indices.size()), supported.begin());
-  return supported;
+  if (count == 0) return gains;
+  visit_projections(
+      fit, count, [&](std::size_t index) { return candidates[compact[index]].compact_form; },
+      [&](const auto& lanes, const auto& projection, std::size_t first, std::size_t lane_count) {
+        const auto bounds = lanes.bound_gain(projection);
+        const auto scores = lanes.score_pivots(projection);
+        for (std::size_t lane = 0; lane < lane_count; ++lane) {
+          const Index index = compact[first + lane];
+          gains[index] =
+              bounds[lane] > min_gain ? scores.get_lane(lane).compute_gain(candidates[index].log_weight) : -kInfinity;
+        }
+      });
+  return gains;
 }
 
 std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain) {

@@ -74,9 +74,8 @@ class Anomaly {
 
 std::vector<Anomaly::Projection> project_anomalies(const Fit& fit, std::span<const Anomaly* const> anomalies);
 
-// Returns those of `candidates` whose gain beside `fit` may exceed `min_gain`, or that have no compact form.
-std::vector<const Hypothesis*> screen_candidates(const Fit& fit, std::span<const Hypothesis> candidates,
-                                                 double min_gain);
+// Returns Fit::compute_gain of each of `candidates`, or -infinity for one that is known not to exceed `min_gain`.
+ScratchBuffer<double> compute_gains(Fit& fit, std::span<const Hypothesis> candidates, double min_gain);
 
 // Returns those of `anomalies` whose gain beside `fit` may exceed `min_gain`.
 std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain);

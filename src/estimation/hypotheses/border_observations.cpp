@@ -87,7 +87,7 @@ bool shifts_vertex(std::span<const WeighedAnomaly> competition, Index vertex, do
 
 }  // namespace
 
-std::optional<Weighing> weigh_without_borders(const FeederModel& model, HypothesisTable&& table,
+std::optional<Weighing> weigh_without_borders(const FeederModel& model, const HypothesisTable& table,
                                               const Selection& selection) {
   std::vector<BorderPotential> potentials;
   const Fit fit = selection.explanation.create_fit();
@@ -102,7 +102,7 @@ std::optional<Weighing> weigh_without_borders(const FeederModel& model, Hypothes
     if (!(prediction[0][0] < square(kHeadMagnitudeSigma))) return std::nullopt;
     potentials.push_back({vertex, prediction.get_last_entry(0), prediction[0][0]});
   }
-  Weighing weighing = weigh_hypotheses(model, std::move(table), selection, {});
+  Weighing weighing = weigh_hypotheses(model, table, selection, {});
   const auto is_shifted = [&](const BorderPotential& border) {
     return std::ranges::any_of(weighing.competitions, [&](const auto& competition) {
       return shifts_vertex(competition, border.vertex, std::sqrt(2 * border.mean));
@@ -123,14 +123,14 @@ bool is_confirmed_by_borders(const FeederModel& model, const Weighing& weighing,
   constexpr double kAgreementSigmaCount = 2;
   for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
     const SideEvidence& neighbor = evidence.sides[1 - border->own_end];
-    const bool is_head = weighing.nodes[border->foreign_vertex].parent == kNoIndex;
+    const bool is_head = weighing.layout->nodes[border->foreign_vertex].parent == kNoIndex;
     if (neighbor.outage_odds > 0 ||
         (!is_head && neighbor.is_dependent && neighbor.outage_log_ratio > -kSupportingLogRatio))
       return false;
   }
   const auto agrees_with_tie = [&](const TieFinding& finding) {
-    const TableTie* const tie = find_tie(weighing.nodes, weighing.ties, finding);
-    return tie == nullptr || !weighing.nodes[tie->leaf].branch->is_closed() || finding.is_consistent;
+    const TableTie* const tie = find_tie(*weighing.layout, finding);
+    return tie == nullptr || !weighing.layout->nodes[tie->leaf].is_closed || finding.is_consistent;
   };
   const auto agrees_with_estimate = [&](const BorderPotential& own) {
     const std::optional<PotentialObservation> estimate = observe_potential(model, zones, own.vertex);
@@ -141,15 +141,15 @@ bool is_confirmed_by_borders(const FeederModel& model, const Weighing& weighing,
          std::ranges::all_of(weighing.border_potentials, agrees_with_estimate);
 }
 
-Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, std::span<const ZoneSolution> zones,
+Weighing weigh_with_borders(const FeederModel& model, const HypothesisTable& table, std::span<const ZoneSolution> zones,
                             const Correction& correction) {
   std::vector<Member> observations;
   std::set<Index> tie_leaves;
   for (const TieFinding& finding : correction.tie_findings) {
-    const TableTie* const tie = find_tie(table.nodes, table.ties, finding);
+    const TableTie* const tie = find_tie(*table.layout, finding);
     if (tie == nullptr) continue;
     tie_leaves.insert(tie->leaf);
-    if (table.nodes[tie->leaf].branch->is_closed() && (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0))
+    if (table.nodes[tie->leaf].is_closed && (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0))
       observations.push_back(observe_other_side(table, *tie, finding.other_side));
   }
   // The estimate of a head, or of a busbar whose feeders have voltage readings, stands for the readings beyond it.
@@ -174,10 +174,9 @@ Weighing weigh_with_borders(const FeederModel& model, HypothesisTable&& table, s
   const Selection selection = table.explain_readings(std::move(observations));
   std::vector<AlternativeMagnitude> tied_magnitudes;
   // In a balanced feeder that has widened flawless estimates, and covered no further event.
-  if (model.is_per_phase() &&
-      std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].branch->is_closed(); }))
+  if (model.is_per_phase() && std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].is_closed; }))
     tied_magnitudes = convert_potentials(model, selection.explanation.create_fit().compute_potentials());
-  Weighing weighing = weigh_hypotheses(model, std::move(table), selection, borders);
+  Weighing weighing = weigh_hypotheses(model, table, selection, borders);
   weighing.tied_magnitudes = std::move(tied_magnitudes);
   return weighing;
 }

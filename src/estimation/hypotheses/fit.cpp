@@ -17,13 +17,6 @@ void add_direction(const Direction& direction, double amplitude, auto& values) {
   for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
 }
 
-template <typename Potentials>
-Potentials extract_potentials(const TreeModel& model, std::span<const double> values) {
-  Potentials potentials(model.get_node_count());
-  for (Index node = 0; node < potentials.size(); ++node) potentials[node] = values[get_unknown(node, kPotential)];
-  return potentials;
-}
-
 Column allocate_column(const TreeModel& model, Column::Extent extent) {
   Column column{extent};
   column.values.reserve((kUnknownsPerNode * model.get_node_count()) + kUsualSumCount);
@@ -31,16 +24,16 @@ Column allocate_column(const TreeModel& model, Column::Extent extent) {
   return column;
 }
 
-Column solve_column(const TreeModel& model, const Direction& direction) {
-  Column column = allocate_column(model, Column::kNodes);
-  std::ranges::fill(column.values, 0.0);
-  add_direction(direction, 1, column.values);
-  thread_local std::vector<std::uint8_t> has_values;
-  has_values.assign(model.get_node_count(), 0);
-  for (const Coefficient& coefficient : direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
-  model.solve_system(column.values, has_values);
-  column.potentials = extract_potentials<ScratchBuffer<double>>(model, column.values);
-  return column;
+// Replaces the right sides in `columns` by the solutions. `has_values` is as in TreeModel::solve_system.
+void solve_whole_columns(const TreeModel& model, std::span<Column* const> columns, std::span<std::uint8_t> has_values) {
+  boost::container::small_vector<double*, 8> values;
+  for (Column* const column : columns) values.push_back(column->values.data());
+  model.solve_system({values.data(), values.size()}, has_values);
+  for (Column* const column : columns) {
+    column->potentials.resize(model.get_node_count());
+    for (const double* value = column->values.data(); double& potential : column->potentials)
+      potential = *std::exchange(value, value + kUnknownsPerNode);
+  }
 }
 
 constexpr std::size_t get_row_start(std::size_t row) { return row * (row - 1) / 2; }
@@ -65,30 +58,60 @@ Hypothesis& Hypothesis::add_observation(Direction direction, double value, doubl
   return *this;
 }
 
+void Cut::append_equations(Hypothesis& hypothesis) const {
+  for (Index component = 0; component < 2; ++component) {
+    hypothesis.add_free_term({{get_unknown(node, multiplier, component), 1}}, range);
+    hypothesis.add_observation({{get_unknown(node, kExport, component), 1}}, 0, variance);
+  }
+}
+
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
-  boost::container::small_vector<double*, 8> path_columns;
+  boost::container::small_vector<Column*, 8> columns;
+  ScratchBuffer<std::uint8_t> has_values(path.empty() ? model.get_node_count() : 0, 0);
   for (Equation& equation : hypothesis.equations) {
     if (equation.column) continue;
-    const auto column = std::make_shared<Column>(path.empty() ? solve_column(model, equation.direction)
-                                                              : allocate_column(model, Column::kPath));
-    equation.column = column;
-    if (path.empty()) continue;
+    auto column = std::make_shared<Column>(allocate_column(model, path.empty() ? Column::kNodes : Column::kPath));
+    if (path.empty()) {
+      std::ranges::fill(column->values, 0.0);
+      for (const Coefficient& coefficient : equation.direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
+    }
     for (const Index node : path) Panel<2, kUnknownsPerNode>().store(&column->values[get_unknown(node, kPotential)]);
     add_direction(equation.direction, 1, column->values);
-    path_columns.push_back(column->values.data());
+    columns.push_back(column.get());
+    equation.column = std::move(column);
   }
-  if (!path.empty()) model.solve_path({path_columns.data(), path_columns.size()}, path);
+  if (!path.empty()) {
+    boost::container::small_vector<double*, 8> values;
+    for (Column* const column : columns) values.push_back(column->values.data());
+    model.solve_path({values.data(), values.size()}, path);
+  } else if (!columns.empty()) {
+    solve_whole_columns(model, {columns.data(), columns.size()}, has_values);
+  }
   return std::make_shared<const Hypothesis>(std::move(hypothesis));
 }
 
-std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions) {
+std::vector<Equation> add_sums(TreeModel& model, std::span<const BalanceWeights> directions) {
+  const auto project = [](const BalanceWeights& weights, const double* values) {
+    Vector2 sum{};
+    for (Index node = 0; const Vector2& weight : weights)
+      sum += weight * Panel<2, 2>::load(values + get_unknown(node++, kBalanceMultiplier)).lanes;
+    return sum_entries(sum);
+  };
   std::vector<Equation> equations;
-  for (const Direction& direction : directions) {
-    Column column = solve_column(model, direction);
-    column.extent = Column::kSums;
-    for (const Direction& other : directions) column.values.push_back(project_values(other, column.values));
-    equations.push_back({.direction = {{model.add_sum(project_values(direction, model.get_means())), 1}},
-                         .column = std::make_shared<const Column>(std::move(column))});
+  boost::container::small_vector<Column*, kUsualSumCount> columns;
+  for (const BalanceWeights& weights : directions) {
+    const auto column = std::make_shared<Column>(allocate_column(model, Column::kSums));
+    for (double* values = column->values.data(); const Vector2& weight : weights) {
+      Panel<2, kUnknownsPerNode>().store(values);
+      Panel<2, 2>{weight}.store(std::exchange(values, values + kUnknownsPerNode) + kBalanceMultiplier);
+    }
+    equations.push_back({{{model.add_sum(project(weights, model.get_means().data())), 1}}, 0, 0, column});
+    columns.push_back(column.get());
+  }
+  ScratchBuffer<std::uint8_t> has_values(model.get_node_count(), 1);
+  if (!columns.empty()) solve_whole_columns(model, {columns.data(), columns.size()}, has_values);
+  for (Column* const column : columns) {
+    for (const BalanceWeights& weights : directions) column->values.push_back(project(weights, column->values.data()));
   }
   return equations;
 }
@@ -162,60 +185,81 @@ void Fit::truncate_pivots(std::size_t count) {
 
 void Fit::add_member(Member member) { log_evidence_ += append_pivots(*members_.emplace_back(std::move(member))); }
 
-double Fit::compute_branch_gain(const Hypothesis& hypothesis) const {
-  // The position of each equation's unknown among those of the branch.
-  static constexpr std::array<std::size_t, 4> kPositions{0, 2, 1, 3};
-  const Index first = get_unknown(hypothesis.node, kDropMultiplier);
-  // By unknown: its covariances. The last row has the means.
-  std::array<std::array<double, 4>, 5> rows{};
-  // The new columns of L.
-  boost::container::small_vector<double, 8 * kUsualPivotCount> factors(4 * pivots_.size(),
-                                                                       boost::container::default_init);
-  PivotScore score;
-  run_vectorized<4>([&]<std::size_t kLaneCount>() {
-    using Quad = Panel<kLaneCount, 4>;
-    std::array<Quad, 5> sums;
-    const auto get_block = [&](Index row, Index column) {
-      return model_->get_covariance(hypothesis.node, row, column);
-    };
-    const auto load_rows = [&](const Matrix2& left, const Matrix2& right, std::size_t row) {
-      visit_unrolled<2>([&](std::size_t index) {
-        const int part = static_cast<int>(index);
-        rows[row + index] = {left(part, 0), left(part, 1), right(part, 0), right(part, 1)};
-        sums[row + index] = Quad::load(rows[row + index].data());
-      });
-    };
-    load_rows(get_block(kDropMultiplier, kDropMultiplier), get_block(kDropMultiplier, kExport), 0);
-    load_rows(get_block(kDropMultiplier, kExport).transpose(), get_block(kExport, kExport), 2);
-    sums[4] = Quad::load(&model_->get_means()[first]);
-    const double* lower = lower_.data();
-    for (std::size_t row = 0; const Pivot& pivot : pivots_) {
-      Quad entries = Quad::load(&pivot.equation->column->values[first]);
-      for (std::size_t column = 0; column < row; ++column)
-        entries = entries - Quad::load(&factors[4 * column]) * *lower++;
-      double* const scaled = &factors[4 * row++];
-      (entries * pivot.inverse_diagonal).store(scaled);
-      visit_unrolled<4>([&](std::size_t index) { sums[index] = sums[index] - entries * scaled[index]; });
-      sums[4] = sums[4] + Quad::load(scaled) * pivot.residual;
-    }
-    visit_unrolled<4>([&](std::size_t index) {
-      const Equation& equation = hypothesis.equations[index];
-      const std::size_t position = kPositions[index];
-      sums[position].store(rows[position].data());
-      sums[4].store(rows[4].data());
-      const double diagonal = rows[position][position] + equation.curvature;
-      const double residual = equation.target - rows[4][position];
-      score.add_pivot(equation.curvature, diagonal, residual);
-      const Quad scaled = sums[position] * (1 / diagonal);
-      visit_unrolled<4>([&](std::size_t other) { sums[other] = sums[other] - scaled * rows[position][other]; });
-      sums[4] = sums[4] + scaled * residual;
-    });
+// One cut in each lane. `entries` has room for four per pivot.
+template <typename Real>
+void Fit::score_cuts(std::span<const Cut> cuts, Real* entries, double* gains) const {
+  // Both are by equation, in the order of Cut::append_equations.
+  using Values = std::array<Real, 4>;
+  using Triangle = std::array<Values, 4>;
+  const auto gather_cuts = [&](const auto& get_entries) {
+    return gather_pairs<Real>(
+        [&](std::size_t lane) -> const void* { return get_entries(cuts[std::min(lane, cuts.size() - 1)]); });
+  };
+  const auto gather_values = [&](const double* values) {
+    const auto multiplier = gather_cuts([&](const Cut& cut) { return values + get_unknown(cut.node, cut.multiplier); });
+    const auto power = gather_cuts([&](const Cut& cut) { return values + get_unknown(cut.node, kExport); });
+    return Values{multiplier.first, power.first, multiplier.second, power.second};
+  };
+  Triangle covariance{};
+  visit_unrolled<2>([&](Index part) {
+    const auto multiplier = gather_cuts(
+        [&](const Cut& cut) { return model_->get_covariances(cut.node, cut.multiplier, cut.multiplier + part); });
+    const auto mixed =
+        gather_cuts([&](const Cut& cut) { return model_->get_covariances(cut.node, kExport, cut.multiplier + part); });
+    const auto power =
+        gather_cuts([&](const Cut& cut) { return model_->get_covariances(cut.node, kExport, kExport + part); });
+    covariance[2 * part] = {multiplier.first, mixed.first, multiplier.second, mixed.second};
+    covariance[(2 * part) + 1][1] = power.first;
+    covariance[(2 * part) + 1][3] = power.second;
   });
-  return score.compute_gain(hypothesis.log_weight);
+  covariance[1][2] = covariance[2][1];
+  Values means = gather_values(model_->get_means().data());
+  const auto subtract_pivot = [&](const Values& values, const Values& scaled, const auto& residual) {
+    visit_unrolled<4>([&](std::size_t row) {
+      means[row] += scaled[row] * residual;
+      visit_unrolled<4>([&](std::size_t column) {
+        if (column >= row) covariance[row][column] -= values[row] * scaled[column];
+      });
+    });
+  };
+  const double* lower = lower_.data();
+  for (Real* end = entries; const Pivot& pivot : pivots_) {
+    Values values = gather_values(pivot.equation->column->values.data());
+    for (const Real* earlier = entries; earlier != end; earlier += values.size(), ++lower)
+      visit_unrolled<4>([&](std::size_t row) { values[row] -= earlier[row] * *lower; });
+    Values scaled{};
+    visit_unrolled<4>([&](std::size_t row) { *end++ = scaled[row] = values[row] * pivot.inverse_diagonal; });
+    subtract_pivot(values, scaled, pivot.residual);
+  }
+  const auto [range, variance] = gather_cuts([](const Cut& cut) { return &cut.range; });
+  const std::array curvatures{-1 / (range * range), variance};
+  BasicPivotScore<Real> score;
+  visit_unrolled<4>([&](std::size_t pivot) {
+    const Real diagonal = covariance[pivot][pivot] + curvatures[pivot % 2];
+    const Real residual = -means[pivot];
+    score.add_pivot(curvatures[pivot % 2], diagonal, residual);
+    const Values values = covariance[pivot];
+    Values scaled{};
+    visit_unrolled<4>([&](std::size_t row) { scaled[row] = values[row] * (1 / diagonal); });
+    subtract_pivot(values, scaled, residual);
+  });
+  for (std::size_t lane = 0; lane < std::min(kLanesIn<Real>, cuts.size()); ++lane)
+    gains[lane] = score.get_lane(lane).compute_gain(0);
+}
+
+ScratchBuffer<double> Fit::compute_cut_gains(std::span<const Cut> cuts) const {
+  constexpr std::size_t kLaneLimit = 4;
+  ScratchBuffer<double> gains(cuts.size());
+  ScratchBuffer<double> entries(4 * kLaneLimit * pivots_.size());
+  run_vectorized<kLaneLimit>([&]<std::size_t kLaneCount>() {
+    for (std::size_t first = 0; first < cuts.size(); first += kLaneCount)
+      score_cuts(cuts.subspan(first), static_cast<Lanes<kLaneCount>*>(static_cast<void*>(entries.data())),
+                 &gains[first]);
+  });
+  return gains;
 }
 
 double Fit::compute_gain(const Hypothesis& hypothesis) {
-  if (hypothesis.spans_branch) return compute_branch_gain(hypothesis);
   const std::size_t count = pivots_.size();
   const double gain = append_pivots(hypothesis);
   truncate_pivots(count);
@@ -257,8 +301,8 @@ AugmentedMatrix Fit::predict_values(const Hypothesis& probe) const {
   return predict_values({equations.data(), equations.size()});
 }
 
-std::vector<double> Fit::compute_amplitudes() const {
-  std::vector<double> amplitudes(pivots_.size());
+boost::container::small_vector<double, kUsualPivotCount> Fit::compute_amplitudes() const {
+  boost::container::small_vector<double, kUsualPivotCount> amplitudes(pivots_.size());
   for (std::size_t row = pivots_.size(); row-- > 0;) {
     amplitudes[row] = (amplitudes[row] + pivots_[row].residual) * pivots_[row].inverse_diagonal;
     for (std::size_t column = 0; column < row; ++column)
@@ -283,8 +327,9 @@ PivotColumns Fit::list_pivot_columns() const {
   return columns;
 }
 
-std::vector<double> Fit::compute_potentials() const {
-  std::vector<double> potentials = extract_potentials<std::vector<double>>(*model_, model_->get_means());
+ScratchBuffer<double> Fit::compute_potentials() const {
+  ScratchBuffer<double> potentials(model_->get_node_count());
+  std::ranges::copy(model_->get_potentials(), potentials.begin());
   const auto add_potentials = [&](double amplitude, const Column& column) {
     run_vectorized([&]<std::size_t kLaneCount>() {
       using Row = Panel<kLaneCount, kLaneCount>;
@@ -294,7 +339,7 @@ std::vector<double> Fit::compute_potentials() const {
       for (; node < potentials.size(); ++node) potentials[node] += amplitude * column.potentials[node];
     });
   };
-  Direction unsolved;
+  boost::container::small_vector<Coefficient, 8> unsolved;
   for (const Pivot* pivot = pivots_.data(); const double amplitude : compute_amplitudes()) {
     const Equation& equation = *pivot++->equation;
     if (equation.column && equation.column->extent != Column::kPath) {
@@ -303,7 +348,7 @@ std::vector<double> Fit::compute_potentials() const {
       for (const auto& [unknown, value] : equation.direction) unsolved.push_back({unknown, amplitude * value});
     }
   }
-  if (!unsolved.empty()) add_potentials(1, solve_column(*model_, unsolved));
+  if (!unsolved.empty()) model_->add_potentials({unsolved.data(), unsolved.size()}, potentials);
   return potentials;
 }
 
@@ -319,7 +364,8 @@ std::vector<Complex> Fit::compute_exports() const {
     if (equation.column && equation.column->extent != Column::kPath) {
       add_exports(amplitude, equation.column->values);
     } else {
-      add_exports(amplitude, solve_column(*model_, equation.direction).values);
+      add_exports(amplitude,
+                  solve_columns(*model_, {.equations = {{equation.direction}}})->equations[0].column->values);
     }
   }
   return exports;

@@ -17,10 +17,6 @@ class Anomaly;
 // Few fits have more equations.
 inline constexpr std::size_t kUsualPivotCount = 20;
 
-struct Coefficient {
-  Index unknown = 0;
-  double value = 0;
-};
 using Direction = boost::container::small_vector<Coefficient, 2>;
 
 // K^-1 g for a direction g.
@@ -41,24 +37,28 @@ struct Equation {
   std::shared_ptr<const Column> column;  // once it is solved
 };
 
-// What the pivots of one hypothesis add to the log evidence.
-class PivotScore {
- public:
-  void add_pivot(double curvature, double diagonal, double residual) {
+// What the pivots of one hypothesis, or of one in each lane, add to the log evidence.
+template <typename Real>
+struct BasicPivotScore {
+  Real determinant = Real{} + 1;
+  Real chi_square{};
+
+  void add_pivot(const Real& curvature, const Real& diagonal, const Real& residual) {
     // A pivot has the sign of its curvature, unless rounding errors dominate it.
-    determinant_ *= diagonal * curvature < 0 ? kInfinity : std::abs(diagonal);
-    chi_square_ += square(residual) * (1 / diagonal);
+    determinant *= diagonal * curvature < 0 ? Real{} + kInfinity : get_maximum<Real>(diagonal, -diagonal);
+    chi_square += residual * residual * (1 / diagonal);
+  }
+
+  [[nodiscard]] BasicPivotScore<double> get_lane(std::size_t lane) const {
+    return {determinant[lane], chi_square[lane]};
   }
 
   [[nodiscard]] double compute_gain(double log_weight) const {
-    const double gain = log_weight - ((chi_square_ + compute_logarithm(determinant_)) / 2);
+    const double gain = log_weight - ((chi_square + compute_logarithm(determinant)) / 2);
     return std::isfinite(gain) ? gain : -kInfinity;
   }
-
- private:
-  double determinant_ = 1;
-  double chi_square_ = 0;
 };
+using PivotScore = BasicPivotScore<double>;
 
 struct Hypothesis {
   // Its probability is unset, and its offset is per unit of the first amplitude. Empty if it names no element.
@@ -68,9 +68,6 @@ struct Hypothesis {
   double log_weight = 0;
   boost::container::small_vector<Equation, 4> equations;
   const Anomaly* compact_form = nullptr;  // in its table, if it has one
-  // Its directions are the four unknowns of the branch of `node`: for each component, the multiplier and then the
-  // export.
-  bool spans_branch = false;
 
   // An extra term with the prior `mean` and `variance`, in a direction of multipliers.
   Hypothesis& add_error(Direction direction, double mean, double variance);
@@ -85,6 +82,16 @@ struct Hypothesis {
   }
 };
 
+// In both components, a free term at a multiplier of `node`, and an observation that its export is 0.
+struct Cut {
+  Index node = 0;
+  Quantity multiplier = kBalanceMultiplier;
+  double range = 0;     // of the free term
+  double variance = 0;  // of the observation
+
+  void append_equations(Hypothesis& hypothesis) const;
+};
+
 using Member = std::shared_ptr<const Hypothesis>;
 
 // The result does not own `hypothesis`.
@@ -94,9 +101,12 @@ inline Member borrow_member(const Hypothesis& hypothesis) { return {Member(), &h
 // must each equation of its fits that has no larger column.
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path = {});
 
-// Adds a sum to `model` for each of the long `directions`. Returns equations with the short directions of those sums,
-// and with their columns.
-std::vector<Equation> add_sums(TreeModel& model, std::span<const Direction> directions);
+// By node: the weights of its balance multiplier in a long direction.
+using BalanceWeights = ScratchVector<Vector2>;
+
+// Adds a sum to `model` for each of `directions`. Returns equations with the short directions of those sums, and with
+// their columns.
+std::vector<Equation> add_sums(TreeModel& model, std::span<const BalanceWeights> directions);
 
 // The factorization of a fit, in the form that the screening of many small hypotheses reads.
 struct PivotColumns {
@@ -120,6 +130,8 @@ class Fit {
   void add_member(Member member);
   // Returns the log posterior odds of adding `hypothesis`.
   [[nodiscard]] double compute_gain(const Hypothesis& hypothesis);
+  // Returns the log likelihood ratio of adding each of `cuts`. Each equation must have a column for their nodes.
+  [[nodiscard]] ScratchBuffer<double> compute_cut_gains(std::span<const Cut> cuts) const;
   // Returns the posterior of g'x for `equations`: their covariance, with their means in the last column.
   [[nodiscard]] AugmentedMatrix predict_values(std::span<const Equation* const> equations) const;
   [[nodiscard]] AugmentedMatrix predict_values(const Hypothesis& probe) const;
@@ -132,7 +144,7 @@ class Fit {
   // Each equation must have a column for all nodes.
   [[nodiscard]] PivotColumns list_pivot_columns() const;
   // Returns the first component of the potential of each node.
-  [[nodiscard]] std::vector<double> compute_potentials() const;
+  [[nodiscard]] ScratchBuffer<double> compute_potentials() const;
   // Returns the power that each node exports into its branch.
   [[nodiscard]] std::vector<Complex> compute_exports() const;
 
@@ -145,12 +157,12 @@ class Fit {
   };
 
   [[nodiscard]] double compute_covariance(const Equation& first, const Equation& second) const;
-  // For a hypothesis that spans its branch, whose entries are adjacent in each column. Each pivot must have a column.
-  [[nodiscard]] double compute_branch_gain(const Hypothesis& hypothesis) const;
   // Returns the gain.
   double append_pivots(const Hypothesis& hypothesis);
   void truncate_pivots(std::size_t count);
-  [[nodiscard]] std::vector<double> compute_amplitudes() const;
+  [[nodiscard]] boost::container::small_vector<double, kUsualPivotCount> compute_amplitudes() const;
+  template <typename Real>
+  void score_cuts(std::span<const Cut> cuts, Real* entries, double* gains) const;
 
   const TreeModel* model_;
   boost::container::small_vector<Member, kUsualPivotCount> members_;

@@ -33,7 +33,7 @@ FlowAlternative compute_alternative(const FeederModel& model, const HypothesisTa
   FlowAlternative alternative;
   for (Index index = 0; const FeederTree::Vertex& vertex : model.tree.vertices) {
     alternative.currents.push_back(static_cast<float>(compute_magnitude(exports[index] * vertex.current_factor) /
-                                                      std::sqrt(table.nodes[index].squared_magnitude)));
+                                                      std::sqrt(table.states[index].squared_magnitude)));
     ++index;
   }
   const Index node = fault.candidate->node;
@@ -42,7 +42,7 @@ FlowAlternative compute_alternative(const FeederModel& model, const HypothesisTa
   const AugmentedMatrix posterior = fit.predict_values(probe);
   const double sigma = std::sqrt(std::abs(posterior[0][0] + posterior[1][1]));
   alternative.shift_scale +=
-      std::fmin(2 * sigma / compute_magnitude(exports[node] - table.nodes[node].export_power), 1);
+      std::fmin(2 * sigma / compute_magnitude(exports[node] - table.states[node].export_power), 1);
   return alternative;
 }
 

@@ -17,12 +17,23 @@ namespace {
 constexpr double kUncoveredSigmaCount = 5;
 constexpr double kNegligibleShift = 0.004;
 
-// How far the hypotheses move one magnitude from its estimate.
+// Calls visit<Real>(first index) for the indices below `count`, with a register of them and for the rest with a double.
+template <std::size_t kLaneCount>
+void visit_lanes(std::size_t count, const auto& visit) {
+  std::size_t first = 0;
+  for (; first + kLaneCount <= count; first += kLaneCount) visit.template operator()<Lanes<kLaneCount>>(first);
+  for (; first < count; ++first) visit.template operator()<double>(first);
+}
+
+// By vertex: how far the hypotheses move its magnitude from the estimate.
 struct Shifts {
-  double second_moment = 0;
-  double largest = 0;
-  double misleading_probability = 0;
-  bool may_be_dead = false;
+  explicit Shifts(std::size_t count)
+      : second_moments(count), largest(count), misleading_probabilities(count), may_be_dead(count) {}
+
+  ScratchVector<double> second_moments;
+  ScratchVector<double> largest;
+  ScratchVector<double> misleading_probabilities;
+  ScratchVector<std::uint8_t> may_be_dead;
 };
 
 class MixtureBuilder {
@@ -30,16 +41,22 @@ class MixtureBuilder {
   MixtureBuilder(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones)
       : model_(model),
         weighing_(weighing),
-        changes_(weighing.changes),
         zones_(zones),
-        estimates_(model.tree.vertices.size()) {
+        magnitudes_(model.tree.vertices.size(), std::numeric_limits<double>::quiet_NaN()),
+        sigmas_(magnitudes_.size()),
+        has_estimate_(magnitudes_.size()),
+        shifts_(magnitudes_.size()) {
+    for (const TopologyChange& change : weighing.changes) changes_.push_back(&change);
     for (const ZoneSolution& zone : zones) {
-      for (Index bus = 0; bus < zone.plan->buses.size(); ++bus) {
-        if (const Index variable = zone.circuit->bus_variables[bus]; variable != kNoIndex)
-          estimates_[model.tree.bus_vertices[zone.zone][bus]] = &zone.variables[variable];
+      for (const Index* next = model.tree.bus_vertices[zone.zone].data();
+           const Index variable : zone.circuit->bus_variables) {
+        const Index vertex = *next++;
+        if (variable == kNoIndex) continue;
+        magnitudes_[vertex] = compute_magnitude(zone.variables[variable].value);
+        sigmas_[vertex] = zone.variables[variable].magnitude_sigma;
+        has_estimate_[vertex] = 1;
       }
     }
-    shifts_.resize(estimates_.size());
     mixture_.suspicions.resize(model.circuits.size());
     mixture_.causes.resize(model.circuits.size());
     mixture_.rejected_states.resize(model.circuits.size());
@@ -53,13 +70,17 @@ class MixtureBuilder {
     add_bus_shifts(correction.bus_shifts);
     // The readings that contradict a busbar's feeder have also pulled the estimate of that busbar.
     if (std::ranges::any_of(list_border_evidence(model_, zones_), [&](const BorderEntry& entry) {
-          return weighing_.nodes[entry.first->foreign_vertex].parent == kNoIndex && entry.second.has_contradicted_side;
+          return nodes_[entry.first->foreign_vertex].parent == kNoIndex && entry.second.has_contradicted_side;
         }))
       add_common_shift(kHeadDistortion, 1);
-    for (const Shifts& shifts : shifts_)
-      mixture_.sigmas.push_back(std::min(
-          std::min(std::sqrt(shifts.second_moment / kCoveredProbability), shifts.largest) / kAlternativeSigmaCount,
-          kSigmaLimit));
+    mixture_.sigmas.resize(magnitudes_.size());
+    run_vectorized<4>([&]<std::size_t>() {
+      for (std::size_t vertex = 0; vertex < magnitudes_.size(); ++vertex) {
+        const double shift =
+            get_minimum(std::sqrt(shifts_.second_moments[vertex] / kCoveredProbability), shifts_.largest[vertex]);
+        mixture_.sigmas[vertex] = get_minimum(shift / kAlternativeSigmaCount, kSigmaLimit);
+      }
+    });
     if (covers_outages) cover_outages();
     mark_shared_buses();
     for (std::vector<Cause>& causes : mixture_.causes) {
@@ -82,25 +103,24 @@ class MixtureBuilder {
 
   // The path between an open branch and the tie is supplied from the tie, so its drop changes sign.
   [[nodiscard]] double compute_reversed_drop(const TableTie& tie, const TieOutcome& outcome) const {
-    const Index port = weighing_.nodes[tie.leaf].parent;
-    for (Index vertex = port; outcome.has_open_branch && weighing_.nodes[vertex].parent != kNoIndex;
-         vertex = weighing_.nodes[vertex].parent) {
-      if (weighing_.nodes[vertex].branch->id == outcome.open_branch_id && estimates_[vertex] != nullptr &&
-          estimates_[port] != nullptr)
-        return 2 * std::abs(compute_magnitude(estimates_[vertex]->value) - compute_magnitude(estimates_[port]->value));
+    const Index port = nodes_[tie.leaf].parent;
+    for (Index vertex = port; outcome.has_open_branch && nodes_[vertex].parent != kNoIndex;
+         vertex = nodes_[vertex].parent) {
+      if (nodes_[vertex].branch_id == outcome.open_branch_id && has_estimate_[vertex] != 0 && has_estimate_[port] != 0)
+        return 2 * std::abs(magnitudes_[vertex] - magnitudes_[port]);
     }
     return 0;
   }
 
   void add_finding(const TieFinding& finding) {
-    const TableTie* const tie = find_tie(weighing_.nodes, weighing_.ties, finding);
+    const TableTie* const tie = find_tie(*weighing_.layout, finding);
     if (tie == nullptr) return;
-    const bool is_closed = weighing_.nodes[tie->leaf].branch->is_closed();
+    const bool is_closed = nodes_[tie->leaf].is_closed;
     for (const TieOutcome& outcome : finding.outcomes) {
-      changes_.push_back({.log_odds = outcome.log_odds,
-                          .open_id = outcome.has_open_branch ? std::optional(outcome.open_branch_id) : std::nullopt,
-                          .closed_id = is_closed ? std::nullopt : std::optional(finding.branch_id),
-                          .port_shift = std::abs(outcome.port_shift) + compute_reversed_drop(*tie, outcome)});
+      tie_changes_.push_back({.log_odds = outcome.log_odds,
+                              .open_id = outcome.has_open_branch ? std::optional(outcome.open_branch_id) : std::nullopt,
+                              .closed_id = is_closed ? std::nullopt : std::optional(finding.branch_id),
+                              .port_shift = std::abs(outcome.port_shift) + compute_reversed_drop(*tie, outcome)});
     }
   }
 
@@ -111,19 +131,26 @@ class MixtureBuilder {
 
   // Returns the probability of the reported topology.
   double weigh_changes() {
+    for (const TopologyChange& change : tie_changes_) changes_.push_back(&change);
+    double largest_log_odds = 0;
+    for (const TopologyChange* change : changes_) largest_log_odds = std::max(largest_log_odds, change->log_odds);
+    double total = compute_exponential(-largest_log_odds);
+    for (const TopologyChange* change : changes_) total += compute_exponential(change->log_odds - largest_log_odds);
+    const double log_total = total == 1 ? largest_log_odds : largest_log_odds + compute_logarithm(total);
+    const double negligible_log_odds = log_total + compute_logarithm(kNegligibleProbability);
+    std::erase_if(changes_, [&](const TopologyChange* change) { return change->log_odds < negligible_log_odds; });
+    if (changes_.empty()) return compute_exponential(-log_total);
     std::ranges::stable_sort(changes_, std::greater(), &TopologyChange::log_odds);
-    double log_total = 0;
-    for (const TopologyChange& change : changes_) log_total = add_logarithms(log_total, change.log_odds);
     // Any unmetered loop may have opened. That alone must not widen the error bars of every flawless snapshot.
     const bool is_improbable = 1 - compute_exponential(-log_total) < kListedProbability;
     std::map<Id, double> branch_probabilities;
-    std::vector<double> outage_probabilities(weighing_.nodes.size());
-    std::vector<bool> has_outage(weighing_.nodes.size());
+    std::vector<double> outage_probabilities(nodes_.size());
+    std::vector<bool> has_outage(nodes_.size());
     double switch_probability = 0;
-    for (const TopologyChange& change : changes_) {
+    for (const TopologyChange* const entry : changes_) {
+      const TopologyChange& change = *entry;
       const double probability = compute_exponential(change.log_odds - log_total);
-      if (probability < kNegligibleProbability) break;
-      if (change.outage_node != kNoIndex) shifts_[change.outage_node].may_be_dead |= change.has_zero_reading;
+      if (change.outage_node != kNoIndex && change.has_zero_reading) shifts_.may_be_dead[change.outage_node] = 1;
       if (is_improbable && !change.has_zero_reading) continue;
       if (change.has_zero_reading && change.open_id) shown_outage_ids_.insert(*change.open_id);
       if (is_suspect_outage(change, probability)) has_outage[change.outage_node] = true;
@@ -141,11 +168,12 @@ class MixtureBuilder {
   }
 
   void add_branch_causes(const std::map<Id, double>& branch_probabilities) {
-    for (const TableNode& node : weighing_.nodes) {
+    if (branch_probabilities.empty()) return;
+    for (const TableNode& node : nodes_) {
       const auto entry =
-          node.branch == nullptr ? branch_probabilities.end() : branch_probabilities.find(node.branch->id);
+          node.branch == nullptr ? branch_probabilities.end() : branch_probabilities.find(node.branch_id);
       if (entry == branch_probabilities.end() || node.zone == kNoIndex) continue;
-      add_cause(node.zone, {node.branch->is_closed() ? CauseKind::kOpenBranch : CauseKind::kClosedBranch, entry->first},
+      add_cause(node.zone, {node.is_closed ? CauseKind::kOpenBranch : CauseKind::kClosedBranch, entry->first},
                 entry->second);
     }
   }
@@ -153,20 +181,19 @@ class MixtureBuilder {
   // `outage_probabilities` and `has_outage` are by node, without the outages of its ancestors.
   void mark_suspect_zones(const std::map<Id, double>& branch_probabilities, std::vector<double> outage_probabilities,
                           std::vector<bool> has_outage, double switch_probability) {
-    const bool misleads =
-        std::ranges::max(shifts_, {}, &Shifts::misleading_probability).misleading_probability > kSuspectProbability;
+    const bool misleads = std::ranges::max(shifts_.misleading_probabilities) > kSuspectProbability;
     const bool is_suspect = switch_probability > (misleads ? kSuspectProbability : kSuspectHarmlessProbability);
     Suspicion suspicion{SuspectReason::kSwitchState};
     const auto best =
         std::ranges::max_element(branch_probabilities, {}, [](const auto& entry) { return entry.second; });
     if (best != branch_probabilities.end() && best->second > kSuspectProbability) suspicion.element_id = best->first;
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
-      const TableNode& node = weighing_.nodes[vertex];
+    for (Index vertex = 0; vertex < magnitudes_.size(); ++vertex) {
+      const TableNode& node = nodes_[vertex];
       if (node.parent != kNoIndex) outage_probabilities[vertex] += outage_probabilities[node.parent];
-      shifts_[vertex].may_be_dead |= outage_probabilities[vertex] > kListedProbability;
+      if (outage_probabilities[vertex] > kListedProbability) shifts_.may_be_dead[vertex] = 1;
       if (outage_probabilities[vertex] > kSuspectProbability || (node.parent != kNoIndex && has_outage[node.parent]))
         has_outage[vertex] = true;
-      if (node.zone != kNoIndex && (is_suspect || (has_outage[vertex] && model_.tree.vertices[vertex].is_owned)))
+      if (node.zone != kNoIndex && (is_suspect || (has_outage[vertex] && node.is_owned)))
         mixture_.suspicions[node.zone] = suspicion;
     }
   }
@@ -182,7 +209,7 @@ class MixtureBuilder {
       if (probability < kNegligibleProbability) break;
       const Cause& cause = anomaly.cause;
       add_cause(anomaly.zone, cause, probability);
-      std::vector<double> shifts =
+      ScratchBuffer<double> shifts =
           compute_shifts(anomaly.magnitudes, !is_model_error(cause.kind) || model_error_probability <= 0.5);
       // The trees lack the mutual impedances, and so misjudge which phase moves most.
       if (model_.is_per_phase() && (cause.kind == CauseKind::kPhaseLabel || cause.kind == CauseKind::kBadJoint))
@@ -207,24 +234,38 @@ class MixtureBuilder {
   }
 
   void add_shift(Index vertex, double shift, double probability, bool can_mislead = true) {
-    if (estimates_[vertex] == nullptr) return;
-    const double sigma = estimates_[vertex]->magnitude_sigma;
-    Shifts& shifts = shifts_[vertex];
-    shifts.second_moment += probability * square(shift);
-    shifts.largest = std::max(shifts.largest, std::abs(shift));
-    if (can_mislead && std::abs(shift) > std::max(kUncoveredSigmaCount * sigma, kNegligibleShift))
-      shifts.misleading_probability += probability;
+    if (has_estimate_[vertex] != 0) add_shifts<double>(vertex, shift, probability, can_mislead ? probability : 0);
   }
 
-  [[nodiscard]] std::vector<double> compute_shifts(std::span<const AlternativeMagnitude> magnitudes,
-                                                   bool is_limited) const {
-    std::vector<double> shifts(magnitudes.size());
-    for (Index vertex = 0; vertex < magnitudes.size(); ++vertex) {
-      const auto [magnitude, limit] = magnitudes[vertex];
-      if (estimates_[vertex] == nullptr || std::isnan(magnitude)) continue;
-      const double shift = std::abs(magnitude - compute_magnitude(estimates_[vertex]->value));
-      shifts[vertex] = is_limited && limit < shift ? limit : shift;
-    }
+  // For one vertex in each lane. `shift` is not negative.
+  template <typename Real>
+  void add_shifts(std::size_t first, const Real& shift, double probability, double misleading_probability) {
+    const auto load = [&](const auto& values) { return load_lanes<Real>(&values[first]); };
+    const Real limit = get_maximum<Real>(kUncoveredSigmaCount * load(sigmas_), Real{} + kNegligibleShift);
+    store_lanes<Real>(load(shifts_.second_moments) + (probability * (shift * shift)), &shifts_.second_moments[first]);
+    store_lanes<Real>(get_maximum<Real>(load(shifts_.largest), shift), &shifts_.largest[first]);
+    store_lanes<Real>(
+        load(shifts_.misleading_probabilities) + (shift > limit ? Real{} + misleading_probability : Real{}),
+        &shifts_.misleading_probabilities[first]);
+  }
+
+  // A shift is 0 if either magnitude is missing.
+  [[nodiscard]] ScratchBuffer<double> compute_shifts(std::span<const AlternativeMagnitude> magnitudes,
+                                                     bool is_limited) const {
+    ScratchBuffer<double> shifts(magnitudes.size());
+    const double lowest_limit = is_limited ? 0 : kInfinity;
+    run_vectorized<4>([&]<std::size_t kLaneCount>() {
+      visit_lanes<kLaneCount>(shifts.size(), [&]<typename Real>(std::size_t first) {
+        std::array<std::array<double, kLanesIn<Real>>, 2> fields{};
+        for (std::size_t lane = 0; lane < kLanesIn<Real>; ++lane) {
+          fields[0][lane] = magnitudes[first + lane].value;
+          fields[1][lane] = magnitudes[first + lane].shift_limit;
+        }
+        const Real difference = std::bit_cast<Real>(fields[0]) - load_lanes<Real>(&magnitudes_[first]);
+        const Real shift = get_maximum<Real>(Real{}, get_maximum<Real>(difference, -difference));
+        store_lanes<Real>(get_minimum<Real>(shift, std::bit_cast<Real>(fields[1]) + lowest_limit), &shifts[first]);
+      });
+    });
     return shifts;
   }
 
@@ -232,58 +273,64 @@ class MixtureBuilder {
   void spread_across_phases(std::span<double> shifts) const {
     boost::unordered_flat_map<Id, double> bus_shifts;
     for (Index vertex = 0; vertex < shifts.size(); ++vertex) {
-      double& shift = bus_shifts[weighing_.nodes[vertex].bus_id];
-      if (weighing_.nodes[vertex].is_energized) shift = std::max(shift, shifts[vertex]);
+      double& shift = bus_shifts[nodes_[vertex].bus_id];
+      if (nodes_[vertex].is_energized) shift = std::max(shift, shifts[vertex]);
     }
     for (Index vertex = 0; vertex < shifts.size(); ++vertex) {
-      const TableNode& node = weighing_.nodes[vertex];
+      const TableNode& node = nodes_[vertex];
       shifts[vertex] = std::max(bus_shifts[node.bus_id], node.parent == kNoIndex ? 0 : shifts[node.parent]);
     }
+    for (Index vertex = 0; vertex < shifts.size(); ++vertex) shifts[vertex] *= has_estimate_[vertex];
   }
 
   void add_shifts(std::span<const double> shifts, double scale, double probability) {
-    for (Index vertex = 0; vertex < shifts.size(); ++vertex) add_shift(vertex, scale * shifts[vertex], probability);
+    run_vectorized<4>([&]<std::size_t kLaneCount>() {
+      visit_lanes<kLaneCount>(shifts.size(), [&]<typename Real>(std::size_t first) {
+        add_shifts<Real>(first, scale * load_lanes<Real>(&shifts[first]), probability, probability);
+      });
+    });
   }
 
   void spread_outages() {
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
-      if (const Index parent = weighing_.nodes[vertex].parent; parent != kNoIndex)
-        shifts_[vertex].may_be_dead |= shifts_[parent].may_be_dead;
+    for (Index vertex = 0; vertex < magnitudes_.size(); ++vertex) {
+      if (const Index parent = nodes_[vertex].parent; parent != kNoIndex)
+        shifts_.may_be_dead[vertex] |= shifts_.may_be_dead[parent];
     }
   }
 
   // A dead phase also lowers each coil between it and another phase, which belongs to that phase's tree.
   void spread_outages_across_coils() {
     std::set<Id> transformer_ids;
-    const auto nodes = std::span(weighing_.nodes).first(estimates_.size());
+    const auto nodes = nodes_.first(magnitudes_.size());
     for (const TableNode& node : nodes) {
-      if (node.is_between_phases && shifts_[node.parent].may_be_dead) transformer_ids.insert(node.branch->id);
+      if (node.is_between_phases && shifts_.may_be_dead[node.parent] != 0) transformer_ids.insert(node.branch_id);
     }
     if (transformer_ids.empty()) return;
-    for (Shifts* shifts = shifts_.data(); const TableNode& node : nodes)
-      (shifts++)->may_be_dead |= node.is_between_phases && transformer_ids.contains(node.branch->id);
+    for (Index vertex = 0; vertex < nodes.size(); ++vertex) {
+      if (nodes[vertex].is_between_phases && transformer_ids.contains(nodes[vertex].branch_id))
+        shifts_.may_be_dead[vertex] = 1;
+    }
     spread_outages();
   }
 
   void cover_outages() {
+    if (std::ranges::count(shifts_.may_be_dead, 1) == 0) return;
     spread_outages();
     if (model_.is_per_phase()) spread_outages_across_coils();
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
-      const TableNode& node = weighing_.nodes[vertex];
-      if (shifts_[vertex].may_be_dead && node.is_energized && estimates_[vertex] != nullptr &&
+    for (Index vertex = 0; vertex < magnitudes_.size(); ++vertex) {
+      const TableNode& node = nodes_[vertex];
+      if (shifts_.may_be_dead[vertex] != 0 && node.is_energized && has_estimate_[vertex] != 0 &&
           !mixture_.suspicions[node.zone])
-        mixture_.sigmas[vertex] = compute_magnitude(estimates_[vertex]->value) / kAlternativeSigmaCount;
+        mixture_.sigmas[vertex] = magnitudes_[vertex] / kAlternativeSigmaCount;
     }
   }
 
   // A bus that another feeder holds must keep the bits of its standard deviation.
   void mark_shared_buses() {
     for (const ZoneSolution& zone : zones_) {
-      for (Index bus = 0; bus < zone.plan->buses.size(); ++bus) {
-        if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation) continue;
-        const Index vertex = model_.tree.bus_vertices[zone.zone][bus];
-        if (bus < zone.plan->owned_bus_count && shifts_[vertex].misleading_probability > kSuspectProbability &&
-            !mixture_.suspicions[zone.zone])
+      for (Index bus = 0; bus < zone.plan->owned_bus_count; ++bus) {
+        if (shifts_.misleading_probabilities[model_.tree.bus_vertices[zone.zone][bus]] > kSuspectProbability &&
+            zone.plan->buses[bus].scope == grid::BusScope::kSubstation && !mixture_.suspicions[zone.zone])
           mixture_.suspicions[zone.zone] = {SuspectReason::kResiduals};
       }
     }
@@ -292,9 +339,9 @@ class MixtureBuilder {
   // Each moves the subtree of its bus.
   void add_bus_shifts(std::span<const BusShift> shifts) {
     if (shifts.empty()) return;
-    std::vector<BusShift> largest_shifts(estimates_.size());
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) {
-      const TableNode& node = weighing_.nodes[vertex];
+    std::vector<BusShift> largest_shifts(magnitudes_.size());
+    for (Index vertex = 0; vertex < magnitudes_.size(); ++vertex) {
+      const TableNode& node = nodes_[vertex];
       BusShift& largest = largest_shifts[vertex];
       if (node.parent != kNoIndex) largest = largest_shifts[node.parent];
       for (const BusShift& shift : shifts) {
@@ -303,24 +350,29 @@ class MixtureBuilder {
       // A shared bus that the coordinator has not named is beyond the reach of the shift.
       const bool is_named = std::ranges::count(shifts, node.bus_id, &BusShift::bus_id) > 0;
       // The shift adds to the bus's own error, which is large behind unmetered loads.
-      const bool has_own_error = !is_named && largest.shift > 0 && estimates_[vertex] != nullptr;
-      add_shift(vertex, largest.shift + (has_own_error ? 2 * estimates_[vertex]->magnitude_sigma : 0),
-                largest.probability, /*can_mislead=*/is_named);
+      const bool has_own_error = !is_named && largest.shift > 0 && has_estimate_[vertex] != 0;
+      add_shift(vertex, largest.shift + (has_own_error ? 2 * sigmas_[vertex] : 0), largest.probability,
+                /*can_mislead=*/is_named);
     }
     std::ranges::transform(shifts, std::back_inserter(mixture_.shared_sigmas), compute_covering_sigma);
   }
 
   void add_common_shift(double shift, double probability) {
-    for (Index vertex = 0; vertex < estimates_.size(); ++vertex) add_shift(vertex, shift, probability);
+    for (Index vertex = 0; vertex < magnitudes_.size(); ++vertex) add_shift(vertex, shift, probability);
   }
 
   const FeederModel& model_;
   const Weighing& weighing_;
-  std::vector<TopologyChange> changes_;
+  std::span<const TableNode> nodes_ = weighing_.layout->nodes;
   std::span<const ZoneSolution> zones_;
-  std::vector<const VariableSolution*> estimates_;  // by vertex; null without one
-  std::set<Id> shown_outage_ids_;                   // of the branches above a zero reading
-  std::vector<Shifts> shifts_;                      // by vertex
+  std::vector<TopologyChange> tie_changes_;
+  std::vector<const TopologyChange*> changes_;  // those and the weighing's
+  std::set<Id> shown_outage_ids_;               // of the branches above a zero reading
+  // By vertex. Without an estimate, the magnitude is NaN.
+  ScratchVector<double> magnitudes_;
+  ScratchVector<double> sigmas_;
+  ScratchVector<std::uint8_t> has_estimate_;
+  Shifts shifts_;
   Mixture mixture_;
 };
 
@@ -365,10 +417,10 @@ void widen_sigmas(const FeederTree& tree, const Mixture& mixture, ZoneSolution& 
     const double floor = mixture.sigmas[tree.bus_vertices[zone.zone][bus]];
     if (!(floor > 0)) continue;
     double& sigma = zone.variables[zone.circuit->bus_variables[bus]].magnitude_sigma;
-    if (zone.plan->buses[bus].scope != grid::BusScope::kSubstation) {
+    if (floor > sigma && zone.plan->buses[bus].scope != grid::BusScope::kSubstation) {
       // Only an outage exceeds the limit.
       if (floor > kSigmaLimit && sigma <= kSigmaLimit) zone.idle_buses.push_back(bus);
-      sigma = std::max(sigma, floor);
+      sigma = floor;
     }
     if (weights != nullptr && bus < zone.plan->owned_bus_count &&
         (sigma == floor || std::ranges::count(mixture.shared_sigmas, sigma) > 0))

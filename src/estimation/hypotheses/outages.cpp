@@ -1,6 +1,8 @@
 #include "estimation/hypotheses/outages.h"
 
+#include <boost/container/flat_set.hpp>
 #include <map>
+#include <set>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
@@ -24,141 +26,174 @@ bool is_dependent(const FeederModel& model, const FeederBorder& border) {
 // share.
 void add_idle_generators(const GeneratorReadings& tree, SupplyReadings& supply) {
   const GeneratorReadings& own = supply.generators;
-  if (!own.has_generator && own.idle_count == 0) return;
   const int running_count = tree.running_count - own.running_count;
   const int idle_count = tree.idle_count - own.idle_count;
-  supply.has_load |= own.has_generator && running_count > idle_count;
+  supply.has_load |= running_count > idle_count ? own.has_generator : false;
   if (own.idle_log_ratio > 0)
     supply.log_ratio += std::min(own.idle_log_ratio, compute_logarithm(1 + (running_count / square(idle_count + 1.0))));
 }
 
-// Returns by node what its subtree says, with the neighbors at `borders`.
-std::vector<SupplyReadings> sum_supply_readings(const FeederModel& model, const HypothesisTable& table,
-                                                std::span<const BorderEntry> borders) {
-  std::vector<SupplyReadings> supplies = table.supplies;
-  for (const auto& [border, evidence] : borders) {
-    const SideEvidence& neighbor = evidence.sides[1 - border->own_end];
-    const FeederTree::Vertex& vertex = model.tree.vertices[border->foreign_vertex];
-    if (is_dependent(model, *border)) supplies[vertex.root].upstream_odds += neighbor.outage_odds;
-    if (vertex.parent == kNoIndex || !neighbor.is_dependent) continue;
-    supplies[border->foreign_vertex].has_tie = false;
-    supplies[border->foreign_vertex].log_ratio += neighbor.outage_log_ratio;
+// What the subtree of a node says with the neighbors at the feeder's borders.
+struct BorderSupplies {
+  ScratchVector<SupplyReadings> supplies;  // by node
+  std::map<Index, double> upstream_odds;   // by root: of an outage in the feeders that supply it
+
+  BorderSupplies(const FeederModel& model, const HypothesisTable& table, std::span<const BorderEntry> borders)
+      : supplies(table.supplies) {
+    boost::container::small_flat_set<Index, 16> dependent_nodes;
+    for (const auto& [border, evidence] : borders) {
+      const SideEvidence& neighbor = evidence.sides[1 - border->own_end];
+      const TableNode& foreign = table.nodes[border->foreign_vertex];
+      if (neighbor.outage_odds != 0 && is_dependent(model, *border))
+        upstream_odds[foreign.root] += neighbor.outage_odds;
+      if (foreign.parent == kNoIndex || !neighbor.is_dependent) continue;
+      const bool is_new = dependent_nodes.insert(border->foreign_vertex).second;
+      for (Index node = border->foreign_vertex; node != kNoIndex; node = table.nodes[node].parent) {
+        supplies[node].tie_count -= is_new ? 1 : 0;
+        supplies[node].log_ratio += neighbor.outage_log_ratio;
+      }
+    }
   }
-  for (std::size_t node = supplies.size(); node-- > 0;) {
-    const Index parent = table.nodes[node].parent;
-    if (parent == kNoIndex) continue;
-    supplies[parent].log_ratio += supplies[node].log_ratio;
-    supplies[parent].flow_log_ratio += supplies[node].flow_log_ratio;
-    supplies[parent].has_inner_zero_flow |= supplies[node].has_zero_flow || supplies[node].has_inner_zero_flow;
-    supplies[parent].has_load |= supplies[node].has_load;
-    supplies[parent].has_tie |= supplies[node].has_tie;
-    GeneratorReadings& generators = supplies[parent].generators;
-    generators.idle_log_ratio += supplies[node].generators.idle_log_ratio;
-    generators.running_count += supplies[node].generators.running_count;
-    generators.idle_count += supplies[node].generators.idle_count;
-    generators.has_generator |= supplies[node].generators.has_generator;
+
+  [[nodiscard]] double get_upstream_odds(Index node) const {
+    const auto entry = upstream_odds.find(node);
+    return entry == upstream_odds.end() ? 0 : entry->second;
   }
-  for (std::size_t node = 0; node < supplies.size(); ++node)
-    add_idle_generators(supplies[table.nodes[node].root].generators, supplies[node]);
-  return supplies;
+};
+
+bool has_zero_reading(const SupplyReadings& supply) {
+  return supply.log_ratio > kSupportingLogRatio || supply.has_zero_flow || supply.has_inner_zero_flow;
 }
 
 // Returns the prior odds that `node` loses its supply, or 0 if the readings of its subtree refute that.
-double compute_outage_odds(const FeederTree::Vertex& vertex, const SupplyReadings& supply) {
+double compute_outage_odds(const TableNode& node, const SupplyReadings& supply, double upstream_odds) {
+  if (supply.log_ratio < -kSupportingLogRatio && !(upstream_odds > 0)) return 0;
   // The model makes a zero flow improbable even toward a tie, or without any load. Another reading must show those.
-  if ((supply.has_tie || !supply.has_load) && supply.log_ratio < kSupportingLogRatio && supply.upstream_odds == 0)
+  if ((supply.tie_count > 0 || !supply.has_load) && supply.log_ratio < kSupportingLogRatio && upstream_odds == 0)
     return 0;
-  double odds = vertex.parent != kNoIndex || vertex.is_owned ? kOpeningOdds : 0;
-  if (supply.has_tie || vertex.is_in_loop) odds *= kOpeningOdds;
-  if (supply.upstream_odds > 0) return odds + supply.upstream_odds;
-  return supply.log_ratio < -kSupportingLogRatio ? 0 : odds;
+  double odds = node.parent != kNoIndex || node.is_owned ? kOpeningOdds : 0;
+  if (supply.tie_count > 0 || node.is_in_loop) odds *= kOpeningOdds;
+  return upstream_odds > 0 ? odds + upstream_odds : odds;
 }
 
 // A free injection at the node `index` leaves it an export of 0 with the standard deviation `sigma`.
-void add_cut(Index index, const TableNode& node, double sigma, Hypothesis& cut) {
-  for (Index component = 0; component < 2; ++component) {
-    cut.add_free_term({{get_unknown(index, kBalanceMultiplier, component), 1}}, kHighestLoading * node.capacity);
-    cut.add_observation({{get_unknown(index, kExport, component), 1}}, 0, square(sigma));
-  }
+Cut create_cut(Index index, const TableNode& node, double sigma) {
+  return {index, kBalanceMultiplier, kHighestLoading * node.capacity, square(sigma)};
 }
 
-}  // namespace
-
 // A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero or a backfeed.
-Outages list_outages(const FeederModel& model, const HypothesisTable& table, std::span<const BorderEntry> borders) {
+Outages list_outages(const FeederModel& model, const HypothesisTable& table, const BorderSupplies& readings) {
   // A cut inside another needs its columns.
   constexpr std::size_t kInnerEquationLimit = 8;
   constexpr int kSolvedCutLimit = 8;
-  const std::vector<SupplyReadings> supplies = sum_supply_readings(model, table, borders);
   int solved_count = 0;
   Outages outages{.has_zero_reading = std::vector<bool>(table.nodes.size())};
-  std::map<Index, Hypothesis> inner_cuts;
-  // Gives the parent of `index` the cuts of its subtree, `cut`, with one more if its own flow reads zero or little.
-  const auto pass_inner_cut = [&](Index index, const Hypothesis& cut) {
+  std::map<Index, Member> inner_cuts;
+  // Gives the parent of `index` the cuts of its subtree, `cuts`, with one more if its own flow reads zero or little.
+  const auto pass_inner_cut = [&](Index index, const Member& cuts) {
     const TableNode& node = table.nodes[index];
-    const SupplyReadings& supply = supplies[index];
+    const SupplyReadings& supply = readings.supplies[index];
     if (inner_cuts.contains(node.parent)) return;
     if (!supply.has_zero_flow && supply.backfeed_sigma == 0) {
-      if (!cut.equations.empty()) inner_cuts.emplace(node.parent, cut);
-    } else if (cut.equations.size() < kInnerEquationLimit && ++solved_count <= kSolvedCutLimit) {
-      Hypothesis extended = cut;
-      add_cut(index, node, supply.has_zero_flow ? kPowerFloor * node.capacity : supply.backfeed_sigma, extended);
-      inner_cuts.emplace(node.parent, *solve_columns(table.model, std::move(extended)));
+      if (cuts) inner_cuts.emplace(node.parent, cuts);
+    } else if ((!cuts || cuts->equations.size() < kInnerEquationLimit) && ++solved_count <= kSolvedCutLimit) {
+      Hypothesis extended = cuts ? *cuts : Hypothesis();
+      create_cut(index, node, supply.has_zero_flow ? kPowerFloor * node.capacity : supply.backfeed_sigma)
+          .append_equations(extended);
+      inner_cuts.emplace(node.parent, solve_columns(table.model, std::move(extended)));
     }
   };
   for (auto index = static_cast<Index>(model.tree.vertices.size()); index-- > 0;) {
     const TableNode& node = table.nodes[index];
-    const SupplyReadings& supply = supplies[index];
-    const double odds = compute_outage_odds(model.tree.vertices[index], supply);
+    const SupplyReadings& supply = readings.supplies[index];
+    const double upstream_odds = node.parent == kNoIndex ? readings.get_upstream_odds(index) : 0;
+    const double odds = compute_outage_odds(node, supply, upstream_odds);
     if (odds == 0 || !node.is_energized) continue;
     const auto inner = inner_cuts.find(index);
-    Hypothesis cut = inner == inner_cuts.end() ? Hypothesis() : std::move(inner->second);
-    if (node.parent != kNoIndex) {
-      pass_inner_cut(index, cut);
-      add_cut(index, node, kPowerFloor * node.capacity, cut);
-      // The feeder beyond a border names its branch.
-      if (model.tree.vertices[index].is_owned) cut.cause = {CauseKind::kOpenBranch, node.branch->id};
+    const Member cuts = inner == inner_cuts.end() ? nullptr : inner->second;
+    Change outage{create_cut(index, node, kPowerFloor * node.capacity),
+                  compute_logarithm(odds) + supply.log_ratio + supply.flow_log_ratio};
+    if (cuts || node.parent == kNoIndex) {
+      Hypothesis equations = cuts ? *cuts : Hypothesis();
+      if (node.parent != kNoIndex) outage.cut.append_equations(equations);
+      outage.equations = std::make_shared<const Hypothesis>(std::move(equations));
     }
-    cut.node = index;
-    cut.log_weight += compute_logarithm(odds) + supply.log_ratio + supply.flow_log_ratio;
-    outages.hypotheses.push_back(std::move(cut));
-    outages.has_zero_reading[index] = supply.log_ratio > kSupportingLogRatio || supply.has_zero_flow ||
-                                      supply.has_inner_zero_flow || supply.upstream_odds > 0;
+    if (node.parent != kNoIndex) {
+      pass_inner_cut(index, cuts);
+      // The feeder beyond a border names its branch.
+      if (node.is_owned) outage.branch_id = node.branch_id;
+    }
+    outages.changes.push_back(std::move(outage));
+    outages.has_zero_reading[index] = has_zero_reading(supply) || upstream_odds > 0;
   }
   return outages;
 }
 
-void describe_supply(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation,
-                     Problem& feeder_problem) {
+// Returns by node the log odds of its outage, for those above a border that have a zero reading.
+std::map<Index, double> score_border_outages(const FeederModel& model, const HypothesisTable& table,
+                                             const Explanation& explanation) {
   // Only the neighbors know whether they depend on this feeder, and only those that do use its odds.
   std::vector<BorderEntry> borders;
-  std::vector<bool> is_at_border(table.nodes.size());
+  std::set<Index> nodes;
   for (const FeederBorder& border : model.borders) {
     borders.emplace_back(&border, BorderEvidence()).second.sides[1 - border.own_end].is_dependent = true;
-    for (Index node = border.own_vertex; node != kNoIndex; node = table.nodes[node].parent) is_at_border[node] = true;
+    for (Index node = border.own_vertex; node != kNoIndex; node = table.nodes[node].parent) {
+      if (has_zero_reading(table.supplies[node])) nodes.insert(node);
+    }
   }
-  Outages outages = list_outages(model, table, borders);
-  std::erase_if(outages.hypotheses, [&](const Hypothesis& outage) {
-    return !is_at_border[outage.node] || !outages.has_zero_reading[outage.node];
-  });
-  std::vector<double> log_odds(table.nodes.size(), -kInfinity);
+  if (nodes.empty()) return {};
+  Outages outages = list_outages(model, table, BorderSupplies(model, table, borders));
+  std::erase_if(outages.changes, [&](const Change& outage) { return !nodes.contains(outage.cut.node); });
+  std::map<Index, double> log_odds;
   const FittedExplanation reported{explanation};
-  for (const ScoredCandidate& score : score_changes(explanation.anomalies, reported, outages.hypotheses))
-    log_odds[score.candidate->node] = score.log_evidence - reported.fit.get_log_evidence();
-  const std::vector<SupplyReadings> supplies = sum_supply_readings(model, table, borders);
+  for (const ScoredChange& score : score_changes(explanation.anomalies, reported, outages.changes))
+    log_odds[score.change->cut.node] = score.log_evidence - reported.fit.get_log_evidence();
+  return log_odds;
+}
+
+}  // namespace
+
+void sum_supply_readings(std::span<const TableNode> nodes, std::span<SupplyReadings> supplies) {
+  for (std::size_t node = supplies.size(); node-- > 0;) {
+    if (nodes[node].parent == kNoIndex) continue;
+    const SupplyReadings& own = supplies[node];
+    SupplyReadings& parent = supplies[nodes[node].parent];
+    parent.log_ratio += own.log_ratio;
+    parent.flow_log_ratio += own.flow_log_ratio;
+    parent.has_inner_zero_flow |= own.has_zero_flow || own.has_inner_zero_flow;
+    parent.has_load |= own.has_load;
+    parent.tie_count += own.tie_count;
+    parent.generators.idle_log_ratio += own.generators.idle_log_ratio;
+    parent.generators.running_count += own.generators.running_count;
+    parent.generators.idle_count += own.generators.idle_count;
+    parent.generators.has_generator |= own.generators.has_generator;
+  }
+  for (std::size_t node = 0; node < supplies.size(); ++node)
+    add_idle_generators(supplies[nodes[node].root].generators, supplies[node]);
+}
+
+Outages list_outages(const FeederModel& model, const HypothesisTable& table, std::span<const BorderEntry> borders) {
+  return list_outages(model, table, BorderSupplies(model, table, borders));
+}
+
+void describe_supply(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation,
+                     Problem& feeder_problem) {
+  const std::map<Index, double> log_odds = score_border_outages(model, table, explanation);
   for (const FeederBorder& border : model.borders) {
     const auto variable = std::ranges::find(
         feeder_problem.variables, model.circuits[border.zone].variables[border.current].get_key(), &Variable::get_key);
     if (variable == feeder_problem.variables.end()) continue;
     double log_total = -kInfinity;
-    for (Index node = border.own_vertex; node != kNoIndex; node = table.nodes[node].parent)
-      log_total = add_logarithms(log_total, log_odds[node]);
+    for (Index node = border.own_vertex; node != kNoIndex && !log_odds.empty(); node = table.nodes[node].parent) {
+      if (log_odds.contains(node)) log_total = add_logarithms(log_total, log_odds.at(node));
+    }
     SideEvidence& side = variable->evidence.sides[border.own_end];
     side.is_dependent = is_dependent(model, border);
     const Index root = model.tree.vertices[border.own_vertex].root;
     const bool is_root = root == border.foreign_vertex;
-    side.outage_log_ratio = static_cast<float>(
-        is_root && log_total > -kInfinity ? log_total - compute_logarithm(kOpeningOdds) : supplies[root].log_ratio);
+    side.outage_log_ratio =
+        static_cast<float>(is_root && log_total > -kInfinity ? log_total - compute_logarithm(kOpeningOdds)
+                                                             : table.supplies[root].log_ratio);
     if (!is_root) side.outage_odds = static_cast<float>(compute_exponential(std::min(log_total, kLargestLogOdds)));
   }
 }

@@ -10,10 +10,13 @@ namespace gridse::estimation {
 
 struct Outages {
   // One for each subtree whose readings do not refute its outage. That of a root names no element.
-  std::vector<Hypothesis> hypotheses;
+  std::vector<Change> changes;
   // By node: its subtree has sensors that read zero, or a neighbor's sensors show its outage.
   std::vector<bool> has_zero_reading;
 };
+
+// Replaces the readings of each node by those of its subtree.
+void sum_supply_readings(std::span<const TableNode> nodes, std::span<SupplyReadings> supplies);
 
 Outages list_outages(const FeederModel& model, const HypothesisTable& table, std::span<const BorderEntry> borders);
 

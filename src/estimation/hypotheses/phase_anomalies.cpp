@@ -32,7 +32,7 @@ class PhaseScreen {
     for (const Anomaly& anomaly : table_.anomalies) {
       if (anomaly.get_quantity() != kDropMultiplier) continue;
       const TableNode& node = table_.nodes[anomaly.get_node()];
-      if (std::exchange(branch_id, node.branch->id) != node.branch->id) add_sizes();
+      if (std::exchange(branch_id, node.branch_id) != node.branch_id) add_sizes();
       const double mean = anomaly.get_prior_mean();
       auto size = std::ranges::find_if(sizes, [&](const auto& entry) { return entry.first >= mean; });
       if (size == sizes.end() || size->first > mean) size = sizes.emplace(size);
@@ -48,24 +48,26 @@ class PhaseScreen {
   void add_moved_laterals(std::span<const double> potentials) {
     std::vector<double> path_impedances;
     path_impedances.reserve(table_.nodes.size());
-    for (const TableNode& node : table_.nodes)
-      path_impedances.push_back(
-          node.parent == kNoIndex ? 0 : path_impedances[node.parent] + compute_magnitude(node.impedance));
+    for (const NodeState* state = table_.states.data(); const TableNode& node : table_.nodes) {
+      const double impedance = compute_magnitude(state++->impedance);
+      path_impedances.push_back(node.parent == kNoIndex ? 0 : path_impedances[node.parent] + impedance);
+    }
     for (const auto& [index, other] : table_.phase_moves) {
       const TableNode& node = table_.nodes[index];
+      const NodeState& state = table_.states[index];
       if (!node.is_energized || !table_.nodes[node.parent].is_energized || !table_.nodes[other].is_energized) continue;
-      const double rise = compute_squared_magnitude(node.ratio) * (potentials[other] - potentials[node.parent]);
+      const double rise = compute_squared_magnitude(state.ratio) * (potentials[other] - potentials[node.parent]);
       // The move itself changes the potentials of both phases.
       const double variance = square(kPhaseRiseShare * rise) + square(kSmallestPhaseRiseSigma) +
-                              compute_squared_magnitude(2 * path_impedances[node.parent] * node.export_power);
+                              compute_squared_magnitude(2 * path_impedances[node.parent] * state.export_power);
       const auto create_part = [&](Index target, Quantity quantity, Complex power, double rise_weight) {
-        return &moves_.emplace_back(Cause{CauseKind::kPhaseLabel, node.branch->id}, target, quantity, kLateralPhaseOdds)
+        return &moves_.emplace_back(Cause{CauseKind::kPhaseLabel, node.branch_id}, target, quantity, kLateralPhaseOdds)
                     .add_error(power, 1, square(kMovedPowerSigma))
                     .add_error(rise_weight, rise, variance);
       };
       add_candidate({create_part(index, kDropMultiplier, 0, 1),
-                     create_part(node.parent, kBalanceMultiplier, -node.export_power, 0),
-                     create_part(other, kBalanceMultiplier, node.export_power, 0)});
+                     create_part(node.parent, kBalanceMultiplier, -state.export_power, 0),
+                     create_part(other, kBalanceMultiplier, state.export_power, 0)});
     }
   }
 

@@ -15,8 +15,17 @@ constexpr double kSmallestGain = 1e-3;
 // The log odds below which a candidate does not compete with an anomaly.
 constexpr double kCompetitorLogOdds = -7;
 
-void sort_by_evidence(std::vector<ScoredCandidate>& candidates) {
-  std::ranges::stable_sort(candidates, std::greater(), &ScoredCandidate::log_evidence);
+// Returns the indices of the `scores` above `limit`, by descending score and then by ascending index.
+ScratchBuffer<Index> rank_scores(std::span<const double> scores, double limit) {
+  ScratchBuffer<Index> indices;
+  indices.reserve(scores.size());
+  for (Index index = 0; index < scores.size(); ++index) {
+    if (scores[index] > limit) indices.push_back(index);
+  }
+  std::ranges::sort(indices, [&](Index first, Index second) {
+    return scores[first] > scores[second] || (scores[first] == scores[second] && first < second);
+  });
+  return indices;
 }
 
 bool is_excluded(const Explanation& explanation, const Hypothesis& hypothesis) {
@@ -78,6 +87,27 @@ Explanation merge_competitors(Explanation explanation, std::span<const Competiti
   return explanation;
 }
 
+// Returns the log evidence of each of `changes` beside `rest`. `cuts` are those of the changes without equations.
+ScratchBuffer<double> compute_change_evidence(const FittedExplanation& rest, std::span<const Change> changes,
+                                              std::span<const Cut> cuts) {
+  const ScratchBuffer<double> cut_gains = rest.fit.compute_cut_gains(cuts);
+  std::optional<Fit> fit;
+  if (cuts.size() < changes.size()) fit = rest.fit;
+  ScratchBuffer<double> scores(changes.size());
+  const double* cut_gain = cut_gains.data();
+  for (double* score = scores.data(); const Change& change : changes) {
+    const double gain = change.log_weight + (change.equations ? fit->compute_gain(*change.equations) : *cut_gain++);
+    *score++ = std::isfinite(gain) ? rest.fit.get_log_evidence() + gain : -kInfinity;
+  }
+  for (const Member& member : rest.explanation.anomalies) {
+    if (!member->cause || member->cause->conductor != 0) continue;
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      if (changes[index].branch_id == member->cause->element_id) scores[index] = -kInfinity;
+    }
+  }
+  return scores;
+}
+
 }  // namespace
 
 void Explanation::add_fixed(Member member) {
@@ -100,17 +130,18 @@ Fit ScoredCandidate::create_fit() const {
 
 std::vector<ScoredCandidate> rank_candidates(FittedExplanation rest, std::span<const Hypothesis> candidates,
                                              double min_gain) {
-  std::vector<ScoredCandidate> ranking;
-  for (const Hypothesis* const candidate : screen_candidates(rest.fit, candidates, min_gain)) {
-    const double gain = rest.fit.compute_gain(*candidate);
-    if (!(gain > min_gain) || is_excluded(rest.explanation, *candidate)) continue;
-    ranking.reserve(candidates.size());
-    ranking.push_back({candidate, rest.fit.get_log_evidence() + gain});
+  ScratchBuffer<double> scores = compute_gains(rest.fit, candidates, min_gain);
+  for (const Hypothesis* candidate = candidates.data(); double& score : scores) {
+    const bool is_ranked = score > min_gain && !is_excluded(rest.explanation, *candidate);
+    score = is_ranked ? rest.fit.get_log_evidence() + score : -kInfinity;
+    ++candidate;
   }
-  if (ranking.empty()) return ranking;
-  sort_by_evidence(ranking);
+  const ScratchBuffer<Index> indices = rank_scores(scores, -kInfinity);
+  if (indices.empty()) return {};
   const auto shared_rest = std::make_shared<const FittedExplanation>(std::move(rest));
-  for (ScoredCandidate& score : ranking) score.rest = shared_rest;
+  std::vector<ScoredCandidate> ranking;
+  ranking.reserve(indices.size());
+  for (const Index index : indices) ranking.push_back({&candidates[index], scores[index], shared_rest});
   return ranking;
 }
 
@@ -159,33 +190,59 @@ Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const
   return selection;
 }
 
-std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const FittedExplanation& start,
-                                           std::span<const Hypothesis> changes) {
+Hypothesis Change::create_hypothesis() const {
+  Hypothesis hypothesis = equations ? *equations : Hypothesis();
+  if (!equations) cut.append_equations(hypothesis);
+  hypothesis.log_weight += log_weight;
+  return hypothesis;
+}
+
+Fit ScoredChange::create_fit() const {
+  Fit fit = rest->fit;
+  fit.add_member(std::make_shared<const Hypothesis>(change->create_hypothesis()));
+  return fit;
+}
+
+std::vector<ScoredChange> score_changes(std::span<const Member> pool, const FittedExplanation& start,
+                                        std::span<const Change> changes, double min_log_evidence) {
   if (changes.empty()) return {};
   const Explanation& explanation = start.explanation;
-  std::vector<ScoredCandidate> scores(changes.size(), {nullptr, -kInfinity});
-  std::vector<std::vector<Member>> tested_sets;
+  ScratchVector<Cut> cuts;
+  cuts.reserve(changes.size());
+  for (const Change& change : changes) {
+    if (!change.equations) cuts.push_back(change.cut);
+  }
+  // By change: its best log evidence, and the index in `rests` that gives it.
+  ScratchBuffer<double> scores(changes.size(), -kInfinity);
+  ScratchBuffer<std::uint8_t> rest_indices(changes.size());
+  boost::container::small_vector<std::shared_ptr<const FittedExplanation>, 2 * kRoundLimit> rests;
   // Anomalies hide where a change acts, and without them an unrelated fault dominates. So both sets are starts.
   for (Explanation current : {explanation, Explanation{explanation.fixed}}) {
     for (int round = 0; round < kRoundLimit; ++round) {
-      const auto is_current = [&](const auto& set) { return std::ranges::is_permutation(set, current.anomalies); };
-      if (std::ranges::any_of(tested_sets, is_current)) break;
-      const auto ranking =
-          rank_candidates(tested_sets.empty() ? start : FittedExplanation{current}, changes, -kInfinity);
-      tested_sets.push_back(current.anomalies);
-      for (const ScoredCandidate& entry : ranking) {
-        ScoredCandidate& score = scores[entry.candidate - changes.data()];
-        if (entry.log_evidence > score.log_evidence) score = entry;
+      const auto is_current = [&](const auto& rest) {
+        return std::ranges::is_permutation(rest->explanation.anomalies, current.anomalies);
+      };
+      if (std::ranges::any_of(rests, is_current)) break;
+      rests.push_back(rests.empty() ? std::shared_ptr<const FittedExplanation>(Member(), &start)
+                                    : std::make_shared<const FittedExplanation>(current));
+      const ScratchBuffer<double> evidence = compute_change_evidence(*rests.back(), changes, cuts);
+      for (std::size_t index = 0; index < changes.size(); ++index) {
+        if (evidence[index] > scores[index]) rest_indices[index] = rests.size() - 1;
+        scores[index] = std::max(scores[index], evidence[index]);
       }
-      if (ranking.empty() || pool.empty()) break;
-      current.add_fixed(borrow_member(*ranking[0].candidate));
+      const auto best = std::ranges::max_element(evidence);
+      if (*best == -kInfinity || pool.empty()) break;
+      const Hypothesis hypothesis = changes[best - evidence.begin()].create_hypothesis();
+      current.add_fixed(borrow_member(hypothesis));
       refine_anomalies(pool, current);
       current.fixed = explanation.fixed;
     }
   }
-  std::erase_if(scores, [](const ScoredCandidate& score) { return score.candidate == nullptr; });
-  sort_by_evidence(scores);
-  return scores;
+  const ScratchBuffer<Index> indices = rank_scores(scores, min_log_evidence);
+  std::vector<ScoredChange> ranking;
+  ranking.reserve(indices.size());
+  for (const Index index : indices) ranking.push_back({&changes[index], scores[index], rests[rest_indices[index]]});
+  return ranking;
 }
 
 }  // namespace gridse::estimation

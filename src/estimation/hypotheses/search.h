@@ -56,8 +56,27 @@ Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const
 // Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
 double refine_anomalies(std::span<const Member> pool, Explanation& explanation);
 
-// Scores each of the topology `changes` without the anomalies that it explains. The best is first.
-std::vector<ScoredCandidate> score_changes(std::span<const Member> pool, const FittedExplanation& start,
-                                           std::span<const Hypothesis> changes);
+// Another topology. There are many, and nearly all are one cut, so their equations are created only on demand.
+struct Change {
+  Cut cut;
+  double log_weight = 0;
+  std::optional<Id> branch_id;  // the one that it opens or closes
+  Member equations;             // if it is not `cut` alone
+
+  [[nodiscard]] Hypothesis create_hypothesis() const;
+};
+
+struct ScoredChange {
+  const Change* change = nullptr;
+  double log_evidence = 0;
+  std::shared_ptr<const FittedExplanation> rest;
+
+  [[nodiscard]] Fit create_fit() const;
+};
+
+// Scores each of `changes` without the anomalies that it explains. Returns those whose log evidence exceeds
+// `min_log_evidence`, the best first. Their `rest` may be `start`, which must outlive them.
+std::vector<ScoredChange> score_changes(std::span<const Member> pool, const FittedExplanation& start,
+                                        std::span<const Change> changes, double min_log_evidence = -kInfinity);
 
 }  // namespace gridse::estimation

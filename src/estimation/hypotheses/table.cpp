@@ -6,16 +6,12 @@
 
 namespace gridse::estimation {
 
-Hypothesis create_hypothesis(CauseKind kind, Id element_id, Index node, double odds) {
-  return {Cause{kind, element_id}, node, compute_logarithm(odds)};
-}
-
-const TableTie* find_tie(std::span<const TableNode> nodes, std::span<const TableTie> ties, const TieFinding& finding) {
-  const auto tie = std::ranges::find_if(ties, [&](const TableTie& entry) {
-    const TableNode& leaf = nodes[entry.leaf];
-    return leaf.branch->id == finding.branch_id && leaf.wire == finding.wire && entry.other_node == kNoIndex;
+const TableTie* find_tie(const TableLayout& layout, const TieFinding& finding) {
+  const auto tie = std::ranges::find_if(layout.ties, [&](const TableTie& entry) {
+    const TableNode& leaf = layout.nodes[entry.leaf];
+    return leaf.branch_id == finding.branch_id && leaf.wire == finding.wire && entry.other_node == kNoIndex;
   });
-  return tie == ties.end() ? nullptr : &*tie;
+  return tie == layout.ties.end() ? nullptr : &*tie;
 }
 
 Selection HypothesisTable::explain_readings(std::vector<Member> observations) const {
@@ -42,7 +38,7 @@ std::vector<Index> HypothesisTable::list_path(const TableTie& tie) const {
 
 Complex HypothesisTable::sum_impedances(const TableTie& tie) const {
   Complex sum;
-  for (const Index node : list_path(tie)) sum += nodes[node].impedance;
+  for (const Index node : list_path(tie)) sum += states[node].impedance;
   return sum;
 }
 
@@ -50,21 +46,16 @@ double HypothesisTable::compute_loop_determinant(const TableTie& tie) const {
   return compute_squared_magnitude(sum_impedances(tie)) + square(kPotentialFloor / nodes[tie.leaf].capacity);
 }
 
-Hypothesis HypothesisTable::create_opening(Index node, double odds, double path_determinant) const {
-  Hypothesis opening = create_hypothesis(CauseKind::kOpenBranch, nodes[node].branch->id, node, odds / path_determinant);
-  opening.spans_branch = true;
-  for (Index component = 0; component < 2; ++component) {
-    opening.add_free_term({{get_unknown(node, kDropMultiplier, component), 1}}, kPotentialRange);
-    opening.add_observation({{get_unknown(node, kExport, component), 1}}, 0,
-                            square(kPowerFloor * nodes[node].capacity));
-  }
-  return opening;
+Change HypothesisTable::create_opening(Index node, double log_weight) const {
+  return {{node, kDropMultiplier, kPotentialRange, square(kPowerFloor * nodes[node].capacity)},
+          log_weight,
+          nodes[node].branch_id};
 }
 
 Hypothesis HypothesisTable::create_closure(const TableTie& tie, double odds) const {
   const TableNode& leaf = nodes[tie.leaf];
-  Hypothesis closure =
-      create_hypothesis(CauseKind::kClosedBranch, leaf.branch->id, tie.leaf, odds * compute_loop_determinant(tie));
+  Hypothesis closure{Cause{CauseKind::kClosedBranch, leaf.branch_id}, tie.leaf,
+                     compute_logarithm(odds * compute_loop_determinant(tie))};
   const auto create_difference = [&](Quantity quantity, Index component) {
     return Direction{{get_unknown(tie.leaf, quantity, component), 1},
                      {get_unknown(tie.other_node, quantity, component), -1}};

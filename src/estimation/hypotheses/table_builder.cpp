@@ -5,6 +5,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/backfed_flows.h"
+#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/rows/scalar_equivalent.h"
 #include "grid/components.h"
@@ -16,9 +17,6 @@ namespace {
 using grid::ApplianceKind;
 using grid::Tolerance;
 
-// Each loop adds four rows to every fit, and each tie a search. The flows of further ones are unknown.
-constexpr std::size_t kLoopLimit = 6;
-constexpr std::size_t kTieLimit = 16;
 // The drops in pu for which a joint has hypotheses. Their resistances are a geometric series of multiples of the line's
 // impedance.
 constexpr double kSmallestJointDrop = 0.002;
@@ -91,55 +89,62 @@ Index find_backfed_bus(std::span<const LegLoading, grid::kPhaseCount> legs) {
   return bus == legs[0].buses.end() ? kNoIndex : *bus;
 }
 
+// Of a branch: the relative errors of its impedance, of that under the flows of another topology, and of its ratio.
+struct DropTolerances {
+  double impedance = 0;
+  double path_impedance = 0;
+  double ratio = 0;
+};
+
+// Returns those of a line and of a transformer.
+std::array<DropTolerances, 2> compute_drop_tolerances(double impedance, double ratio, bool is_per_phase) {
+  std::array<DropTolerances, 2> kinds{{{impedance}, {impedance * kTransformerImpedanceShare, 0, ratio}}};
+  for (DropTolerances& kind : kinds) {
+    kind.impedance = std::max(kSmallestImpedanceTolerance, kind.impedance);
+    // The trees lack the drops that those flows cause in the other phases.
+    kind.path_impedance = is_per_phase ? std::max(kind.impedance, kMutualImpedanceShare) : kind.impedance;
+  }
+  return kinds;
+}
+
+std::shared_ptr<const TableLayout> select_layout(const FeederModel& model, std::span<const Problem* const> problems) {
+  if (std::ranges::count(problems, nullptr) == 0) return model.table_layout;
+  std::vector<bool> is_included;
+  for (const Problem* const problem : problems) is_included.push_back(problem != nullptr);
+  return std::make_shared<const TableLayout>(model, is_included);
+}
+
 class TableBuilder {
  public:
   TableBuilder(const FeederModel& model, std::span<const Problem* const> problems, const grid::Tolerances& tolerances)
-      : model_(model), problems_(problems), tolerances_(tolerances), branch_nodes_(model.tree.branch_vertices) {
-    nodes_.reserve(model.tree.vertices.size() + kTieLimit);
-    for (const FeederTree::Vertex& vertex : model.tree.vertices) {
-      TableNode& node = nodes_.emplace_back(
-          TableNode{.parent = vertex.parent, .root = vertex.root, .branch = vertex.branch, .wire = vertex.wire});
-      if (vertex.branch == nullptr) continue;
-      node.ratio = vertex.ratio;
-      node.impedance = vertex.impedance;
-    }
-    for (Index zone = 0; zone < branch_nodes_.size(); ++zone) {
-      for (const float* capacity = model.tree.branch_capacities[zone].data(); const Index node : branch_nodes_[zone]) {
-        if (node != kNoIndex) nodes_[node].capacity = *capacity;
-        ++capacity;
-      }
-    }
-    visit_zones([&](Index zone) { add_buses(zone); });
-    visit_zones([&](Index zone) { add_branches(zone); });
-    select_ties();
-    factors_[kLosses].reserve(2 * nodes_.size());
-    blocks_.resize(nodes_.size());
-    supplies_.resize(nodes_.size());
-    has_balance_.resize(nodes_.size());
+      : model_(model), problems_(problems), tolerances_(tolerances), supplies_(nodes_.size()) {
+    states_.reserve(nodes_.size());
+    blocks_.reserve(nodes_.size());
+    factors_[kLosses].resize(nodes_.size());
     anomalies_.reserve((2 * nodes_.size()) + (2 * model.first_sensors.back()));
   }
 
   HypothesisTable build_table(std::span<const grid::Reading> readings) && {
-    mark_tie_paths();
-    for (Index node = 0; node < nodes_.size(); ++node) add_drop(node);
+    run_vectorized<4>([&]<std::size_t>() {
+      for (Index node = 0; node < nodes_.size(); ++node) add_node(node);
+    });
+    for (const Index node : layout_->unknown_flow_nodes) add_unknown_injection(node);
     if (model_.is_per_phase()) {
       coupled_losses_.resize(nodes_.size());
       visit_zones([&](Index zone) { add_drop_offsets(zone); });
     }
     visit_zones([&](Index zone) { add_rows(zone, model_.select_readings(readings, zone)); });
-    for (Index node = 0; node < nodes_.size(); ++node) {
-      if (!has_balance_[node]) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
-    }
-    HypothesisTable table{.nodes = std::move(nodes_),
+    sum_supply_readings(nodes_, supplies_);
+    HypothesisTable table{.layout = layout_,
+                          .states = std::move(states_),
                           .model = TreeModel(std::move(blocks_)),
-                          .ties = std::move(ties_),
                           .anomalies = std::move(anomalies_),
                           .supplies = std::move(supplies_),
                           .is_per_phase = model_.is_per_phase(),
                           .phase_moves = model_.phase_moves};
     add_load_factors(table);
     for (const TableTie& tie : table.ties) {
-      if (tie.other_node != kNoIndex && table.nodes[tie.leaf].branch->is_closed())
+      if (tie.other_node != kNoIndex && nodes_[tie.leaf].is_closed)
         table.fixed.push_back(solve_columns(table.model, table.create_closure(tie, 1)));
     }
     return table;
@@ -160,109 +165,28 @@ class TableBuilder {
     return {model_.plan->zones[zone], model_.circuits[zone], *problems_[zone]};
   }
 
-  void add_buses(Index zone) {
-    const grid::ZonePlan& plan = model_.plan->zones[zone];
-    for (Index bus = 0; bus < plan.buses.size(); ++bus) {
-      TableNode& node = nodes_[model_.tree.bus_vertices[zone][bus]];
-      if (!plan.buses[bus].is_energized || (node.is_energized && bus >= plan.owned_bus_count)) continue;
-      node.is_energized = !get_equivalent(zone).is_neutral(bus);
-      node.conductor = get_equivalent(zone).get_conductor_number(bus);
-      node.zone = zone;
-      node.bus_id = plan.buses[bus].id;
-      node.squared_magnitude = std::clamp(compute_squared_magnitude(get_voltage(zone, bus)), 0.25, 2.25);
+  [[nodiscard]] NodeState compute_state(Index index) const {
+    const TableNode& node = nodes_[index];
+    NodeState state;
+    if (node.is_closed && index < model_.tree.vertices.size()) {
+      state.ratio = model_.tree.vertices[index].ratio;
+      state.impedance = model_.tree.vertices[index].impedance;
+    } else if (node.is_closed) {
+      state.ratio = 1.0 / node.branch->get_actual_ratio();
+      state.impedance = compute_calibrated_impedance(*node.branch);
     }
-  }
-
-  void add_branches(Index zone) {
-    const grid::ZonePlan& plan = model_.plan->zones[zone];
-    const std::vector<Index>& vertices = model_.tree.bus_vertices[zone];
-    for (Index index = 0; index < plan.branches.size(); ++index) {
-      const grid::PlanBranch& branch = plan.branches[index];
-      if (!branch.is_closed()) add_open_branch(zone, branch);
-      const Index variable = model_.circuits[zone].branch_variables[index];
-      const auto& [from, to] = branch.ends;
-      if (variable == kNoIndex || get_equivalent(zone).is_neutral(*from.bus) ||
-          get_equivalent(zone).is_neutral(*to.bus))
-        continue;
-      Index& node = branch_nodes_[zone][index];
-      if (node == kNoIndex) node = add_leaf(zone, branch, 0, vertices[*from.bus], vertices[*to.bus]);
-      const Complex current = std::conj(problems_[zone]->values[variable]);
-      nodes_[node].export_power = is_child_at_to_end(node, vertices[*to.bus])
-                                      ? -get_voltage(zone, *to.bus) * current
-                                      : get_voltage(zone, *from.bus) / branch.get_actual_ratio() * current;
+    state.impedance.real(state.impedance.real() * resistance_scales_[node.is_transformer ? 1 : 0]);
+    const TableLayout::NodeVariables& variables = layout_->variables[index];
+    if (variables.voltage_zone != kNoIndex) {
+      state.squared_magnitude = std::clamp(
+          compute_squared_magnitude(problems_[variables.voltage_zone]->values[variables.voltage]), 0.25, 2.25);
     }
-  }
-
-  void add_open_branch(Index zone, const grid::PlanBranch& branch) {
-    const grid::ZonePlan& plan = model_.plan->zones[zone];
-    for (Index end = 0; end < 2 && !is_transformer(branch); ++end) {
-      const std::optional<Index> bus = branch.ends[end].bus;
-      if (bus && *bus < plan.owned_bus_count && plan.buses[*bus].is_energized && !get_equivalent(zone).is_neutral(*bus))
-        add_leaf(zone, branch, end, model_.tree.bus_vertices[zone][*bus], kNoIndex);
+    if (variables.branch_zone != kNoIndex) {
+      const Complex* const values = problems_[variables.branch_zone]->values.data();
+      state.export_power = values[variables.branch_voltage] / (node.is_at_to_end ? -1 : state.ratio) *
+                           std::conj(values[variables.branch_current]);
     }
-  }
-
-  // Two zones can hold a branch, and the second end of an open one completes its tie.
-  Index add_leaf(Index zone, const grid::PlanBranch& branch, Index end, Index parent, Index other_node) {
-    const std::uint8_t wire = get_equivalent(zone).get_wire_number(&branch - model_.plan->zones[zone].branches.data());
-    const auto [entry, is_new] = tie_indices_.try_emplace({branch.id, branch.kind, wire}, ties_.size());
-    if (!is_new) {
-      if (!branch.is_closed()) ties_[entry->second].other_node = parent;
-      return ties_[entry->second].leaf;
-    }
-    ties_.push_back({static_cast<Index>(nodes_.size()), other_node, end});
-    TableNode leaf{.parent = parent,
-                   .root = nodes_[parent].root,
-                   .zone = zone,
-                   .branch = &branch,
-                   .capacity = compute_capacity(branch)};
-    leaf.is_energized = true;
-    leaf.wire = wire;
-    leaf.squared_magnitude = nodes_[branch.is_closed() ? other_node : parent].squared_magnitude;
-    if (branch.is_closed()) {
-      leaf.ratio = 1.0 / branch.get_actual_ratio();
-      leaf.impedance = compute_calibrated_impedance(branch);
-    }
-    nodes_.push_back(leaf);
-    return ties_.back().leaf;
-  }
-
-  [[nodiscard]] bool is_child_at_to_end(Index node, Index to_vertex) const {
-    return node == to_vertex || node >= model_.tree.vertices.size();
-  }
-
-  void select_ties() {
-    std::erase_if(ties_, [&](const TableTie& tie) { return tie.other_node == nodes_[tie.leaf].parent; });
-    std::size_t loop_count = 0;
-    std::erase_if(ties_, [&](const TableTie& tie) {
-      if (!nodes_[tie.leaf].branch->is_closed() || ++loop_count <= kLoopLimit) return false;
-      unknown_flow_nodes_.insert(unknown_flow_nodes_.end(), {tie.leaf, tie.other_node});
-      return true;
-    });
-    std::ranges::stable_partition(ties_, [&](const TableTie& tie) { return nodes_[tie.leaf].branch->is_closed(); });
-    for (const FeederBorder& border : model_.borders) {
-      if (nodes_[border.foreign_vertex].parent == border.own_vertex && problems_[border.zone] != nullptr &&
-          nodes_[border.foreign_vertex].is_energized &&
-          nodes_[border.foreign_vertex].branch->id == model_.circuits[border.zone].variables[border.current].id)
-        ties_.push_back({border.foreign_vertex, kNoIndex, border.own_end});
-    }
-    ties_.resize(std::min(ties_.size(), kTieLimit * (model_.is_per_phase() ? grid::kPhaseCount : 1)));
-  }
-
-  void mark_tie_paths() {
-    for (Index node = 0; node < nodes_.size(); ++node) {
-      const bool is_leaf = node >= model_.tree.vertices.size();
-      has_balance_[node] = is_leaf;
-      supplies_[node].has_load = supplies_[node].has_tie =
-          !is_leaf && !model_.tree.vertices[node].is_owned && nodes_[node].parent != kNoIndex;
-    }
-    is_on_path_.resize(nodes_.size());
-    for (const TableTie& tie : ties_) {
-      for (Index node : {tie.leaf, tie.other_node}) {
-        for (; node != kNoIndex && !is_on_path_[node]; node = nodes_[node].parent) is_on_path_[node] = true;
-      }
-    }
-    for (const Index node : unknown_flow_nodes_) add_injection(node, {}, Vector2{} + square(nodes_[node].capacity));
+    return state;
   }
 
   // `offset` is that of its cause per unit of amplitude.
@@ -275,8 +199,8 @@ class TableBuilder {
   }
 
   void add_to_factor(CommonFactor factor, Index node, Complex power) {
-    if (power.real() != 0) factors_[factor].push_back({get_unknown(node, kBalanceMultiplier), power.real()});
-    if (power.imag() != 0) factors_[factor].push_back({get_unknown(node, kBalanceMultiplier, 1), power.imag()});
+    if (factors_[factor].empty()) factors_[factor].resize(nodes_.size());
+    factors_[factor][node] += to_vector(power);
   }
 
   void add_injection(Index node, Complex mean, Vector2 variance) {
@@ -284,57 +208,53 @@ class TableBuilder {
     blocks_[node].bus.bottom_right += Matrix2::create_diagonal(-variance);
   }
 
-  void add_root(Index index) {
-    TreeModel::Node& block = blocks_[index];
-    const bool is_owned = model_.tree.vertices[index].is_owned;
-    block.branch.top_left =
-        -Matrix2::create_symmetric(square(is_owned ? kVoltageLevelSigma : kPotentialRange), 0, square(kPotentialFloor));
-    block.branch_right_side.top = Vector2{nodes_[index].squared_magnitude / 2, 0};
+  void add_unknown_injection(Index node) { add_injection(node, {}, Vector2{} + square(nodes_[node].capacity)); }
+
+  void add_node(Index index) {
+    const TableNode& node = nodes_[index];
+    const NodeState& state = states_.emplace_back(compute_state(index));
+    TreeModel::Node& block = blocks_.emplace_back();
+    if (!node.has_balance) add_unknown_injection(index);
+    if (node.parent != kNoIndex) return add_drop(index, state, block);
+    block.branch.top_left = -Matrix2::create_symmetric(square(node.is_owned ? kVoltageLevelSigma : kPotentialRange), 0,
+                                                       square(kPotentialFloor));
+    block.branch_right_side.top = Vector2{state.squared_magnitude / 2, 0};
     // A foreign root supplies any power.
-    if (is_owned) block.branch.bottom_right = Matrix2::create_identity() * (1 / square(kPowerFloor));
+    if (node.is_owned) block.branch.bottom_right = Matrix2::create_identity() * (1 / square(kPowerFloor));
   }
 
-  void add_drop(Index index) {
-    TableNode& node = nodes_[index];
-    if (node.parent == kNoIndex) return add_root(index);
-    const bool is_line = !is_transformer(*node.branch);
-    if (is_line) node.impedance.real(node.impedance.real() * (1 + tolerances_[Tolerance::kResistance]));
-    const Vector2 power = to_vector(node.export_power);
-    const double squared_current = compute_squared_magnitude(node.export_power) / node.squared_magnitude;
-    const Complex rise = node.impedance * std::conj(node.export_power);
-    const double angle_scale = 1 / std::max(node.squared_magnitude - rise.real(), node.squared_magnitude / 2);
-    const double second_order = compute_squared_magnitude(node.impedance) / node.squared_magnitude;
-    const Matrix2 impedance =
-        Matrix2::create_symmetric(1, 0, angle_scale) * Matrix2::create_conjugate_product(to_vector(node.impedance)) -
-        Matrix2::create_outer_product(Vector2{second_order, 0}, power);
-    TreeModel::Node& block = blocks_[index];
+  void add_drop(Index index, const NodeState& state, TreeModel::Node& block) {
+    const TableNode& node = nodes_[index];
+    if (index < model_.tree.vertices.size() && !node.is_owned) supplies_[index] = {.tie_count = 1, .has_load = true};
+    const Vector2 power = to_vector(state.export_power);
+    const double inverse_square = 1 / state.squared_magnitude;
+    const Complex rise = state.impedance * std::conj(state.export_power);
+    const double angle_scale = 1 / std::max(state.squared_magnitude - rise.real(), state.squared_magnitude / 2);
+    const double squared_impedance = compute_squared_magnitude(state.impedance);
+    const double second_order = squared_impedance * inverse_square;
+    const Matrix2 impedance = Matrix2{Matrix2::Entries{1, angle_scale, 1, angle_scale} *
+                                      Matrix2::create_conjugate_product(to_vector(state.impedance)).entries} -
+                              Matrix2::create_outer_product(Vector2{second_order, 0}, power);
     block.parent = node.parent;
-    block.potential_gain = Matrix2::create_symmetric(compute_squared_magnitude(node.ratio), 0, 1);
+    block.potential_gain = compute_squared_magnitude(state.ratio);
     block.export_gain = Matrix2::create_identity() -
-                        Matrix2::create_outer_product(to_vector(node.impedance), power * (2 / node.squared_magnitude));
+                        Matrix2::create_outer_product(to_vector(state.impedance), power * (2 * inverse_square));
     block.branch.top_right = -impedance;
     block.branch.bottom_left = -impedance.transpose();
-    block.branch_right_side.top =
-        Vector2{second_order * sum_entries(power * power) / 2, is_line ? 0 : compute_angle(node.ratio)};
+    const double squared_power = sum_entries(power * power);
+    block.branch_right_side.top = Vector2{second_order * squared_power / 2, node.phase_shift};
 
-    const bool is_calibrated = node.branch->correction.has_value();
-    const double tolerance =
-        std::max(kSmallestImpedanceTolerance,
-                 tolerances_[is_calibrated ? Tolerance::kCalibratedImpedance : Tolerance::kImpedance] *
-                     (is_line ? 1 : kTransformerImpedanceShare));
+    const auto& [tolerance, path_tolerance, ratio_tolerance] =
+        drop_tolerances_[node.is_calibrated ? 1 : 0][node.is_transformer ? 1 : 0];
     // Another topology has other flows in the path to a tie. The plan has no impedance for an open branch.
-    const double flow_variance = is_on_path_[index] ? square(kTypicalTieFlow * node.capacity) : 0;
-    // The trees lack the drops that those cause in the other phases.
-    const double path_tolerance = model_.is_per_phase() ? std::max(tolerance, kMutualImpedanceShare) : tolerance;
-    const double variance = node.branch->is_closed()
-                                ? square(path_tolerance) * compute_squared_magnitude(node.impedance) * flow_variance
-                                : compute_squared_magnitude(nodes_[node.parent].impedance) * flow_variance;
-    const double ratio_tolerance = tolerances_[is_calibrated ? Tolerance::kCalibratedRatio : Tolerance::kRatio];
+    const double flow_variance = square(kTypicalTieFlow * node.capacity * static_cast<double>(node.is_on_tie_path));
+    const double variance = node.is_closed ? square(path_tolerance) * squared_impedance * flow_variance
+                                           : compute_squared_magnitude(states_[node.parent].impedance) * flow_variance;
     block.branch.top_left = -compute_impedance_shape(to_vector(rise), square(tolerance))
-                                 .add_diagonal(Vector2{is_line ? 0 : square(ratio_tolerance), 0} + variance);
-    const Complex losses = node.impedance * squared_current;
+                                 .add_diagonal(Vector2{square(ratio_tolerance), 0} + variance);
+    const Complex losses = state.impedance * (squared_power * inverse_square);
     add_injection(node.parent, losses, Vector2{} + compute_squared_magnitude(2 * tolerance * losses));
-    add_to_factor(kLosses, node.parent, losses);
+    factors_[kLosses][node.parent] += to_vector(losses);
   }
 
   // Two low legs of a delta load support an outage of their common conductor. With supply, they need one sensor fault.
@@ -361,58 +281,61 @@ class TableBuilder {
     for (Index bus = 0; const Complex offset : equivalent.compute_balance_offsets())
       add_injection(model_.tree.bus_vertices[zone][bus++], offset,
                     Vector2{} + compute_squared_magnitude(kCouplingShare * offset));
-    for (const Row* next = problem.rows.data(); const RowSource& source : model_.circuits[zone].rows) {
-      const Row& row = *next++;
-      if (row.is_neutral) continue;
-      const Index node = model_.tree.bus_vertices[zone][source.bus];
-      const Id sensor_id = source.sensor == kNoIndex ? 0 : model_.plan->zones[zone].sensors[source.sensor].id;
-      const bool is_reading = source.sensor != kNoIndex && (row.is_delivered(0) || row.is_delivered(1)) &&
-                              readings[source.sensor].origin != grid::Origin::kPseudo;
-      const bool is_measured = is_reading && readings[source.sensor].origin == grid::Origin::kMeasured;
-      if (row.kind == RowKind::kInjection) {
-        add_balance(node, source, row, problem.get_terms(row)[0].coefficient, is_reading, is_measured, sensor_id);
-      } else if (row.kind == RowKind::kDrop && source.branch != kNoIndex) {
-        if (is_first_drop(zone, source)) add_branch_anomalies(branch_nodes_[zone][source.branch], node, row);
-      } else if (!is_reading || source.is_faulty) {
-        continue;
-      } else if (row.kind == RowKind::kVoltage) {
-        add_voltage(node, row, equivalent.compute_magnitude_offset(source, row), is_measured, sensor_id);
-      } else if (row.is_flow() && source.branch != kNoIndex && branch_nodes_[zone][source.branch] != kNoIndex &&
-                 !row.is_weightless()) {
-        add_flow(zone, source, row, sensor_id);
-      }
-    }
+    run_vectorized<4>([&]<std::size_t>() {
+      for (const Row* row = problem.rows.data(); const RowSource& source : model_.circuits[zone].rows)
+        add_row(zone, source, *row++, readings);
+    });
   }
 
-  // Two zones of the feeder can hold a branch.
-  [[nodiscard]] bool is_first_drop(Index zone, const RowSource& source) const {
-    return source.bus < model_.plan->zones[zone].owned_bus_count ||
-           !model_.tree.vertices[model_.tree.bus_vertices[zone][source.bus]].is_owned;
+  void add_row(Index zone, const RowSource& source, const Row& row, std::span<const grid::Reading> readings) {
+    if (source.is_neutral) return;
+    if (source.kind == RowKind::kDrop) {
+      if (source.branch != kNoIndex && is_first_drop(model_, zone, source))
+        add_branch_anomalies(layout_->branch_nodes[zone][source.branch], source, row);
+      return;
+    }
+    const Index node = model_.tree.bus_vertices[zone][source.bus];
+    const Id sensor_id = source.sensor == kNoIndex ? 0 : model_.plan->zones[zone].sensors[source.sensor].id;
+    const bool is_reading = source.sensor != kNoIndex && (row.is_delivered(0) || row.is_delivered(1)) &&
+                            readings[source.sensor].origin != grid::Origin::kPseudo;
+    const bool is_measured = is_reading && readings[source.sensor].origin == grid::Origin::kMeasured;
+    if (source.kind == RowKind::kInjection) {
+      add_balance(node, source, row, problems_[zone]->get_terms(row)[0].coefficient, is_reading, is_measured,
+                  sensor_id);
+    } else if (!is_reading || source.is_faulty) {
+      return;
+    } else if (source.kind == RowKind::kVoltage) {
+      const double offset = model_.is_per_phase() ? get_equivalent(zone).compute_magnitude_offset(source, row) : 0;
+      add_voltage(node, row, offset, is_measured, sensor_id);
+    } else if (row.is_flow() && source.branch != kNoIndex && layout_->branch_nodes[zone][source.branch] != kNoIndex &&
+               !row.is_weightless()) {
+      add_flow(zone, source, row, sensor_id);
+    }
   }
 
   void add_drop_offsets(Index zone) {
     for (const Row* next = problems_[zone]->rows.data(); const RowSource& source : model_.circuits[zone].rows) {
       const Row& row = *next++;
       if (row.kind == RowKind::kDrop && source.branch != kNoIndex && row.coupling_count > 0 && !row.is_neutral &&
-          is_first_drop(zone, source))
+          is_first_drop(model_, zone, source))
         add_drop_offset(zone, source, row);
     }
   }
 
   void add_drop_offset(Index zone, const RowSource& source, const Row& row) {
-    const Index index = branch_nodes_[zone][source.branch];
+    const Index index = layout_->branch_nodes[zone][source.branch];
     const grid::PlanBranch& branch = model_.plan->zones[zone].branches[source.branch];
-    const bool is_at_to_end = is_child_at_to_end(index, model_.tree.bus_vertices[zone][source.bus]);
+    const bool is_at_to_end = nodes_[index].is_at_to_end;
     const Complex rise = std::conj(get_voltage(zone, *branch.ends[is_at_to_end ? 1 : 0].bus)) *
                          get_equivalent(zone).compute_drop_offset(source, row) * (is_at_to_end ? 1 : -branch.ratio);
-    const bool is_between_phases = row.coupling_count > row.mutual_count && row.is_transformer();
-    nodes_[index].is_between_phases = is_between_phases;
-    blocks_[index].branch_right_side.top += Vector2{rise.real(), rise.imag() / nodes_[index].squared_magnitude};
+    const bool is_between_phases = nodes_[index].is_between_phases;
+    blocks_[index].branch_right_side.top += Vector2{rise.real(), rise.imag() / states_[index].squared_magnitude};
     blocks_[index].branch.top_left +=
         Matrix2::create_identity() *
         -(compute_squared_magnitude(kCouplingShare * rise) + (is_between_phases ? square(kPhaseDifferenceSigma) : 0));
     // The wire's current carries this power to the other phases.
-    const Complex losses = coupled_losses_[index] = rise * nodes_[index].export_power / nodes_[index].squared_magnitude;
+    const Complex losses = coupled_losses_[index] =
+        rise * states_[index].export_power / states_[index].squared_magnitude;
     add_injection(nodes_[index].parent, -losses, Vector2{} + compute_squared_magnitude(kCouplingShare * losses));
   }
 
@@ -437,9 +360,9 @@ class TableBuilder {
 
   // Returns the power that the child of the row's branch exports, by the reading alone.
   [[nodiscard]] Complex convert_flow(Index zone, const RowSource& source, const Row& row, Complex offset) const {
-    const Index index = branch_nodes_[zone][source.branch];
-    const TableNode& node = nodes_[index];
-    const bool is_at_parent = model_.tree.bus_vertices[zone][source.bus] == node.parent;
+    const Index index = layout_->branch_nodes[zone][source.branch];
+    const NodeState& node = states_[index];
+    const bool is_at_parent = model_.tree.bus_vertices[zone][source.bus] == nodes_[index].parent;
     const Complex voltage = get_voltage(zone, source.bus);
     const Complex charging =
         offset + (std::conj(problems_[zone]->get_terms(row)[0].coefficient) * compute_squared_magnitude(voltage));
@@ -452,11 +375,11 @@ class TableBuilder {
     if (!is_at_parent) return power;
     if (model_.is_per_phase()) power -= coupled_losses_[index];
     const double squared_current = compute_squared_magnitude(power / (node.ratio * voltage));
-    return (node.impedance * std::min(squared_current, square(kHighestLoading * node.capacity))) - power;
+    return (node.impedance * std::min(squared_current, square(kHighestLoading * nodes_[index].capacity))) - power;
   }
 
-  void add_flow(Index zone, const RowSource& source, const Row& row, Id sensor_id) {
-    const Index node = branch_nodes_[zone][source.branch];
+  [[gnu::noinline]] void add_flow(Index zone, const RowSource& source, const Row& row, Id sensor_id) {
+    const Index node = layout_->branch_nodes[zone][source.branch];
     const Complex offset = get_equivalent(zone).compute_flow_offset(source, row);
     const Complex power = convert_flow(zone, source, row, offset);
     const double squared_power = compute_squared_magnitude(power);
@@ -465,7 +388,7 @@ class TableBuilder {
     // The table has no angle frame, so these currents have the direction of the linearization point.
     const double resolution = row.kind >= RowKind::kGlobalCurrent ? kStartUncertainty : kFaultResolution;
     Vector2 variances = row.variance + (square(resolution) * squared_power) +
-                        compute_squared_magnitude(kStartUncertainty * nodes_[node].impedance * squared_power) +
+                        compute_squared_magnitude(kStartUncertainty * states_[node].impedance * squared_power) +
                         compute_squared_magnitude(kCouplingShare * offset);
     Complex axis = 1;
     if (row.kind >= RowKind::kGlobalCurrent) {
@@ -475,7 +398,7 @@ class TableBuilder {
       if (!is_zero && !row.is_rejected()) variances[0] = std::max(variances[0], row.total_variance[0]);
     }
     Anomaly& fault = add_anomaly(CauseKind::kSensorFault, sensor_id, node, kExport, get_fault_odds(row) / 2);
-    const double fault_variance = row.fault_variance[0] + compute_squared_magnitude(nodes_[node].export_power);
+    const double fault_variance = row.fault_variance[0] + compute_squared_magnitude(states_[node].export_power);
     double zero_ratio = 2 * kZeroFaultShare * compute_exponential(-zero_chi_square / 2);
     double model_chi_square = 0;  // without any export
     for (int component = 0; component < 2; ++component, axis *= Complex(0, 1)) {
@@ -506,7 +429,6 @@ class TableBuilder {
 
   void add_balance(Index node, const RowSource& source, const Row& row, Complex admittance, bool is_reading,
                    bool is_measured, Id sensor_id) {
-    has_balance_[node] = true;
     const Matrix2 consumption = Matrix2::create_from_columns(2 * to_vector(std::conj(admittance)), Vector2{});
     blocks_[node].bus.bottom_left += consumption;
     blocks_[node].bus.top_right += consumption.transpose();
@@ -516,7 +438,7 @@ class TableBuilder {
       if (!source.appliance_kind || source.specified_power == Complex()) return;
       const double sign = admittance == Complex() ? 1 : -1;
       add_anomaly(CauseKind::kShuntStatus, source.appliance_id, node, kBalanceMultiplier, get_fault_odds(row), sign)
-          .add_error(source.specified_power * nodes_[node].squared_magnitude, 1, square(kShuntPowerSpread / 2));
+          .add_error(source.specified_power * states_[node].squared_magnitude, 1, square(kShuntPowerSpread / 2));
     } else if (is_reading && row.prior_odds < 1) {
       if (source.has_specified_power) add_expected_power(node, source);
       add_meter(node, source, row, is_measured && std::ranges::count(backfed_legs_, source.appliance) == 0, sensor_id);
@@ -599,15 +521,20 @@ class TableBuilder {
     }
   }
 
-  void add_load_factors(HypothesisTable& table) const {
+  void add_load_factors(HypothesisTable& table) {
     // A zone may have been linearized at another voltage level, and all lines share their temperature.
     constexpr double kLossLevelSigma = 0.2;
     constexpr std::array kSigmas{kLoadLevelSigma, 0.5, 0.08, kLossLevelSigma};
-    std::vector<Direction> directions;
-    std::ranges::copy_if(factors_, std::back_inserter(directions), [](const Direction& sum) { return !sum.empty(); });
+    std::vector<CommonFactor> factors;
+    std::vector<BalanceWeights> directions;
+    for (const CommonFactor factor : {kLoads, kGenerators, kReactivePowers, kLosses}) {
+      if (std::ranges::all_of(factors_[factor], [](Vector2 weight) { return to_complex(weight) == Complex(); }))
+        continue;
+      factors.push_back(factor);
+      directions.push_back(std::move(factors_[factor]));
+    }
     const std::vector<Equation> sums = add_sums(table.model, directions);
-    for (std::size_t factor = 0, index = 0; factor < kFactorCount; ++factor) {
-      if (factors_[factor].empty()) continue;
+    for (std::size_t index = 0; const CommonFactor factor : factors) {
       const auto create_factor = [&](double log_odds, double sigma) {
         Hypothesis hypothesis{.log_weight = log_odds};
         hypothesis.add_error(sums[index].direction, 0, square(sigma)).equations[0].column = sums[index].column;
@@ -621,26 +548,26 @@ class TableBuilder {
     }
   }
 
-  void add_branch_anomalies(Index index, Index to_vertex, const Row& row) {
+  void add_branch_anomalies(Index index, const RowSource& source, const Row& row) {
     const TableNode& node = nodes_[index];
-    const grid::PlanBranch& branch = *node.branch;
-    if (branch.tap_step != 0) {
-      const double rise = (is_child_at_to_end(index, to_vertex) ? -1 : 1) * branch.tap_step * node.squared_magnitude;
+    const NodeState& state = states_[index];
+    if (source.tap_step != 0) {
+      const double rise = (node.is_at_to_end ? -1 : 1) * state.squared_magnitude * source.tap_step;
       const auto add_tap = [&](double share, double mean, double sigma) {
-        add_anomaly(CauseKind::kTapPosition, branch.id, index, kDropMultiplier, share * get_fault_odds(row), 1)
+        add_anomaly(CauseKind::kTapPosition, node.branch_id, index, kDropMultiplier, share * get_fault_odds(row), 1)
             .add_error(rise, mean, square(sigma));
       };
       for (const double sign : {-1, 1}) add_tap(0.3, sign, 0.1);
-      add_tap(0.4, 0, std::max(row.tap_range / std::abs(branch.tap_step) / 2, 2.0));
+      add_tap(0.4, 0, std::max(row.tap_range / std::abs(double{source.tap_step}) / 2, 2.0));
     }
-    const double size = compute_magnitude(node.impedance);
-    const Complex rise = size * std::conj(node.export_power);
+    if (!node.can_have_joint) return;
+    const double size = compute_magnitude(state.impedance);
+    const Complex rise = size * std::conj(state.export_power);
     const double drop = compute_magnitude(rise);
-    if (branch.kind != grid::BranchKind::kLine) return;
     for (double mean = kSmallestJoint; mean <= kUsualJoint || (mean * drop < kLargeJointDrop && mean < kLargestJoint);
          mean *= kUsualJoint / kSmallestJoint) {
       if (mean * drop < kSmallestJointDrop) continue;
-      add_anomaly(CauseKind::kBadJoint, branch.id, index, kDropMultiplier, kJointOdds / 2, size)
+      add_anomaly(CauseKind::kBadJoint, node.branch_id, index, kDropMultiplier, kJointOdds / 2, size)
           .add_error(rise, mean, square(mean / 2))
           .set_injection(-compute_squared_magnitude(rise) / size);
     }
@@ -651,21 +578,24 @@ class TableBuilder {
   const grid::Tolerances& tolerances_;
   double log_fault_odds_ = compute_logarithm(limit_odds(tolerances_[Tolerance::kSensorFault]));
   double log_lowest_fault_odds_ = compute_logarithm(kLowestFaultOdds);
-  std::vector<std::vector<Index>> branch_nodes_;  // by zone and branch
-  std::map<std::tuple<Id, grid::BranchKind, std::uint8_t>, std::size_t> tie_indices_;
-  std::vector<TableTie> ties_;
-  std::vector<Index> unknown_flow_nodes_;
+  // These are by whether a branch is calibrated, and by whether it is a transformer.
+  std::array<std::array<DropTolerances, 2>, 2> drop_tolerances_{
+      compute_drop_tolerances(tolerances_[Tolerance::kImpedance], tolerances_[Tolerance::kRatio],
+                              model_.is_per_phase()),
+      compute_drop_tolerances(tolerances_[Tolerance::kCalibratedImpedance], tolerances_[Tolerance::kCalibratedRatio],
+                              model_.is_per_phase())};
+  std::array<double, 2> resistance_scales_{1 + tolerances_[Tolerance::kResistance], 1};
+  std::shared_ptr<const TableLayout> layout_ = select_layout(model_, problems_);
   std::vector<Index> backfed_legs_;      // appliance indices in the zone that add_rows visits
   std::vector<double> backfeed_sigmas_;  // by sensor of that zone
   ScratchVector<Anomaly> anomalies_;
-  std::array<Direction, kFactorCount> factors_;
+  std::array<BalanceWeights, kFactorCount> factors_;
   // By node.
-  std::vector<TableNode> nodes_;
+  std::span<const TableNode> nodes_ = layout_->nodes;
+  ScratchVector<NodeState> states_;
   ScratchVector<TreeModel::Node> blocks_;
-  std::vector<SupplyReadings> supplies_;
+  ScratchVector<SupplyReadings> supplies_;
   std::vector<Complex> coupled_losses_;  // empty in a balanced plan
-  std::vector<bool> has_balance_;
-  std::vector<bool> is_on_path_;
 };
 
 }  // namespace

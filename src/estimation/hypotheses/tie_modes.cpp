@@ -15,10 +15,24 @@ constexpr double kModeLogRatio = 12;
 std::vector<int> count_closed_ties(const HypothesisTable& table) {
   std::vector<int> counts(table.nodes.size());
   for (const TableTie& tie : table.ties) {
-    if (!table.nodes[tie.leaf].branch->is_closed()) continue;
+    if (!table.nodes[tie.leaf].is_closed) continue;
     for (const Index node : table.list_path(tie)) ++counts[node];
   }
   return counts;
+}
+
+// Returns the anomalies of the shunts and of the flows if a tie to another feeder is closed.
+std::vector<const Anomaly*> list_hidden_anomalies(const HypothesisTable& table) {
+  const auto is_closed = [&](const TableTie& tie) {
+    return tie.other_node == kNoIndex && table.nodes[tie.leaf].is_closed;
+  };
+  if (std::ranges::none_of(table.ties, is_closed)) return {};
+  std::vector<const Anomaly*> anomalies;
+  for (const Anomaly& anomaly : table.anomalies) {
+    if (anomaly.get_kind() == CauseKind::kShuntStatus || anomaly.get_quantity() == kExport)
+      anomalies.push_back(&anomaly);
+  }
+  return anomalies;
 }
 
 // What the ties of one table share.
@@ -26,6 +40,7 @@ struct TieContext {
   const HypothesisTable& table;
   FittedExplanation reported;
   std::vector<int> closed_tie_counts = count_closed_ties(table);
+  std::vector<const Anomaly*> hidden_anomalies = list_hidden_anomalies(table);
 };
 
 bool has_joint_on_path(const HypothesisTable& table, const TableTie& tie, const Explanation& explanation) {
@@ -46,7 +61,7 @@ class ModeFinder {
 
   std::vector<TieMode> find_modes() && {
     const TableNode& leaf = table_.nodes[tie_.leaf];
-    const bool is_closed = leaf.branch->is_closed();
+    const bool is_closed = leaf.is_closed;
     Hypothesis change;
     for (Index component = 0; component < 2; ++component) {
       if (is_closed) {
@@ -67,14 +82,16 @@ class ModeFinder {
     add_mode(TieState::kLoaded, loaded.fit);
     const std::span<const Index> branches = std::span(path_).first(path_.size() - 1);
     if (is_closed) add_anomaly_modes(loaded, branches);
-    std::vector<Hypothesis> openings;
+    std::vector<Change> openings;
     openings.reserve(branches.size());
     for (const Index node : branches.subspan(1)) {
       // An opening above another closed tie leaves this one's power undetermined.
       if (context_.closed_tie_counts[node] > (is_closed ? 1 : 0)) break;
-      openings.push_back(table_.create_opening(node, 1));
+      openings.push_back(table_.create_opening(node, 0));
     }
-    add_modes(TieState::kSupplied, score_changes(pool, loaded, openings), kOpeningModeLimit);
+    const std::vector<ScoredChange> ranking = score_changes(pool, loaded, openings, origin_ - kModeLogRatio);
+    for (const ScoredChange& score : select_modes(std::span(ranking), kOpeningModeLimit))
+      add_mode(TieState::kSupplied, score.create_fit(), *score.change->branch_id);
     return std::move(modes_);
   }
 
@@ -82,24 +99,30 @@ class ModeFinder {
   // The free power of a closed tie hides these anomalies, and only the other side can reveal them.
   void add_anomaly_modes(const FittedExplanation& loaded, std::span<const Index> path) {
     std::vector<Hypothesis> candidates = table_.level_changes;
-    for (const Anomaly& anomaly : table_.anomalies) {
-      if (anomaly.get_kind() == CauseKind::kShuntStatus ||
-          (anomaly.get_quantity() == kExport && std::ranges::count(path, anomaly.get_node()) > 0))
-        candidates.push_back(anomaly.create_hypothesis());
+    candidates.reserve(candidates.size() + context_.hidden_anomalies.size());
+    for (const Anomaly* const anomaly : context_.hidden_anomalies) {
+      if (anomaly->get_quantity() != kExport || std::ranges::count(path, anomaly->get_node()) > 0)
+        candidates.push_back(anomaly->create_hypothesis());
     }
-    add_modes(TieState::kLoaded, rank_candidates(loaded, candidates, -kModeLogRatio), kAnomalyModeLimit);
-  }
-
-  void add_modes(TieState state, std::span<const ScoredCandidate> ranking, std::size_t limit) {
-    for (const ScoredCandidate& entry : ranking.first(std::min(limit, ranking.size()))) {
-      if (entry.log_evidence < std::max(origin_, ranking[0].log_evidence) - kModeLogRatio) return;
-      const Hypothesis& candidate = *entry.candidate;
-      Fit fit = entry.rest->fit;
+    const std::vector<ScoredCandidate> ranking = rank_candidates(loaded, candidates, -kModeLogRatio);
+    for (const ScoredCandidate& score : select_modes(std::span(ranking), kAnomalyModeLimit)) {
+      const Hypothesis& candidate = *score.candidate;
+      Fit fit = loaded.fit;
       fit.add_member(candidate.cause && candidate.cause->kind == CauseKind::kShuntStatus
                          ? solve_columns(table_.model, candidate)
                          : borrow_member(candidate));
-      add_mode(state, fit, state == TieState::kSupplied ? candidate.cause->element_id : 0);
+      add_mode(TieState::kLoaded, fit);
     }
+  }
+
+  // Returns the start of `ranking` that gets modes.
+  template <typename Score>
+  [[nodiscard]] std::span<const Score> select_modes(std::span<const Score> ranking, std::size_t limit) const {
+    std::size_t count = 0;
+    while (count < std::min(limit, ranking.size()) &&
+           ranking[count].log_evidence >= std::max(origin_, ranking[0].log_evidence) - kModeLogRatio)
+      ++count;
+    return ranking.first(count);
   }
 
   void add_mode(TieState state, const Fit& fit, Id open_branch_id = 0) {
@@ -131,7 +154,7 @@ class ModeFinder {
 
 Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) {
   const TableNode& leaf = table.nodes[tie.leaf];
-  const Index port = tie.end == 1 && leaf.branch->is_closed() ? leaf.parent : tie.leaf;
+  const Index port = tie.end == 1 && leaf.is_closed ? leaf.parent : tie.leaf;
   const Index head = get_unknown(table.nodes[tie.leaf].root, kPotential);
   Hypothesis probe;
   for (const Direction& direction :
@@ -152,12 +175,12 @@ std::vector<TieSide> describe_ties(const FeederModel& model, const HypothesisTab
     if (tie.other_node != kNoIndex) continue;
     const TableNode& leaf = table.nodes[tie.leaf];
     const Index root = table.nodes[tie.leaf].root;
-    const Complex impedance = table.sum_impedances(tie) - (tie.end == 1 ? leaf.impedance : 0);
-    sides.push_back({.branch_id = leaf.branch->id,
+    const Complex impedance = table.sum_impedances(tie) - (tie.end == 1 ? table.states[tie.leaf].impedance : 0);
+    sides.push_back({.branch_id = leaf.branch_id,
                      .end = static_cast<std::uint8_t>(tie.end),
                      .wire = leaf.wire,
-                     .is_closed = leaf.branch->is_closed(),
-                     .has_joint = leaf.branch->is_closed() && has_joint_on_path(table, tie, explanation),
+                     .is_closed = leaf.is_closed,
+                     .has_joint = leaf.is_closed && has_joint_on_path(table, tie, explanation),
                      .feeder_id = model.plan->id,
                      .path_impedance = {static_cast<float>(impedance.real()), static_cast<float>(impedance.imag())},
                      .has_head = !model.tree.vertices[root].is_owned,

@@ -1,143 +1,235 @@
 #include "estimation/hypotheses/tree_model.h"
 
-#include <cstring>
 #include <ranges>
-
-#include "estimation/linear/block_matrix.h"
 
 namespace gridse::estimation {
 namespace {
 
 using Block = TreeModel::Block;
 using Pair = TreeModel::Pair;
+using Quad = Panel<4, kUnknownsPerBus>;
+using QuadColumns = std::array<Quad, kUnknownsPerBus>;
 
-Pair load_pair(const double* values) { return {Vector2{values[0], values[1]}, Vector2{values[2], values[3]}}; }
+Quad join_pair(const Pair& pair) { return {__builtin_shufflevector(pair.top, pair.bottom, 0, 1, 2, 3)}; }
 
-void store_pair(const Pair& pair, double* values) {
-  std::memcpy(values, &pair.top, sizeof(pair.top));
-  std::memcpy(values + 2, &pair.bottom, sizeof(pair.bottom));
-}
-
-// Returns block * pair, in registers of four lanes.
-Pair multiply_pair(const Block& block, const Pair& pair) {
-  const Matrix2::Entries top = __builtin_shufflevector(pair.top, pair.top, 0, 0, 1, 1);
-  const Matrix2::Entries bottom = __builtin_shufflevector(pair.bottom, pair.bottom, 0, 0, 1, 1);
-  const auto sum_columns = [](Matrix2::Entries columns) {
-    return __builtin_shufflevector(columns, columns, 0, 1) + __builtin_shufflevector(columns, columns, 2, 3);
+QuadColumns split_columns(const Block& block) {
+  const auto split = [](const Matrix2& top, const Matrix2& bottom) {
+    return std::pair(Quad{__builtin_shufflevector(top.entries, bottom.entries, 0, 1, 4, 5)},
+                     Quad{__builtin_shufflevector(top.entries, bottom.entries, 2, 3, 6, 7)});
   };
-  return {sum_columns((block.top_left.entries * top) + (block.top_right.entries * bottom)),
-          sum_columns((block.bottom_left.entries * top) + (block.bottom_right.entries * bottom))};
+  const auto [first, second] = split(block.top_left, block.bottom_left);
+  const auto [third, fourth] = split(block.top_right, block.bottom_right);
+  return {first, second, third, fourth};
 }
 
-// Returns D block D' for D = diag(top, bottom).
-Block transform_block(const Matrix2& top, const Matrix2& bottom, const Block& block) {
-  const Matrix2 corner = top * block.top_right * bottom.transpose();
-  return {top.transform_covariance(block.top_left), corner, corner.transpose(),
-          bottom.transform_covariance(block.bottom_right)};
+QuadColumns load_columns(const double* entries, std::size_t stride = kUnknownsPerBus) {
+  return {Quad::load(entries), Quad::load(entries + stride), Quad::load(entries + (2 * stride)),
+          Quad::load(entries + (3 * stride))};
 }
 
-// Returns block D' for D = diag(top, bottom).
-Block apply_gains(const Block& block, const Matrix2& top, const Matrix2& bottom) {
-  return {block.top_left * top.transpose(), block.top_right * bottom.transpose(), block.bottom_left * top.transpose(),
-          block.bottom_right * bottom.transpose()};
+void store_columns(const QuadColumns& columns, double* entries, std::size_t stride = kUnknownsPerBus) {
+  visit_unrolled<kUnknownsPerBus>([&](std::size_t column) { columns[column].store(entries + (column * stride)); });
 }
 
-// Writes each column of `block` to a row of kUnknownsPerNode entries.
-void store_columns(const Block& block, double* rows) {
-  const auto store_pair = [](const Matrix2& top, const Matrix2& bottom, double* target) {
-    Panel<4, 4>{__builtin_shufflevector(top.entries, bottom.entries, 0, 1, 4, 5)}.store(target);
-    Panel<4, 4>{__builtin_shufflevector(top.entries, bottom.entries, 2, 3, 6, 7)}.store(target + kUnknownsPerNode);
-  };
-  store_pair(block.top_left, block.bottom_left, rows);
-  store_pair(block.top_right, block.bottom_right, rows + (std::size_t{2} * kUnknownsPerNode));
+// Returns the product with the vector of four `factors` that are `stride` apart.
+Quad multiply_columns(const QuadColumns& columns, const double* factors, std::size_t stride = 1) {
+  return ((columns[0] * factors[0]) + (columns[1] * factors[stride])) +
+         ((columns[2] * factors[2 * stride]) + (columns[3] * factors[3 * stride]));
+}
+
+// Returns G block G' for the gains G = diag(N, A) of `node`.
+Block transform_block(const TreeModel::Node& node, const Block& block) {
+  const double gain = node.potential_gain;
+  const Matrix2 corner{(block.top_right * node.export_gain.transpose()).entries * Matrix2::Entries{gain, 1, gain, 1}};
+  return {{block.top_left.entries * Matrix2::Entries{gain * gain, gain, gain, 1}},
+          corner,
+          corner.transpose(),
+          node.export_gain.transform_covariance(block.bottom_right)};
+}
+
+// Returns columns G'.
+QuadColumns apply_gains(const TreeModel::Node& node, const QuadColumns& columns) {
+  const Matrix2& gain = node.export_gain;
+  return {columns[0] * node.potential_gain, columns[1], (columns[2] * gain(0, 0)) + (columns[3] * gain(0, 1)),
+          (columns[2] * gain(1, 0)) + (columns[3] * gain(1, 1))};
+}
+
+// Returns G values.
+Quad apply_gains(const TreeModel::Node& node, const Quad& values) {
+  const Matrix2::Entries gains = node.export_gain.entries;
+  const Matrix2::Entries potential{node.potential_gain, 1, 0, 0};
+  const Matrix2::Entries exchanged = __builtin_shufflevector(values.lanes, values.lanes, 1, 0, 3, 2);
+  return {(values.lanes * __builtin_shufflevector(potential, gains, 0, 1, 4, 7)) +
+          (exchanged * __builtin_shufflevector(potential, gains, 2, 3, 6, 5))};
 }
 
 }  // namespace
 
 TreeModel::TreeModel(ScratchVector<Node> nodes)
-    : factors_(nodes.size()), responses_(nodes.size()), parents_(nodes.size()), covariances_(nodes.size()) {
-  means_.reserve((kUnknownsPerNode * nodes.size()) + kUsualSumCount);
-  means_.resize(kUnknownsPerNode * nodes.size());
-  run_vectorized<4>([&]<std::size_t>() {
-    for (std::size_t index = nodes.size(); index-- > 0;) {
-      const Node& node = nodes[index];
-      const Block inverse = (Block::create_identity() - node.bus * node.branch).invert();
-      parents_[index] = node.parent;
-      factors_[index] = {node.branch, inverse, inverse * node.bus, node.potential_gain, node.export_gain};
-      store_pair(node.bus_right_side, &means_[get_unknown(index, kPotential)]);
-      store_pair(node.branch_right_side, &means_[get_unknown(index, kDropMultiplier)]);
-      if (node.parent == kNoIndex) continue;
-      Block& parent = nodes[node.parent].bus;
-      parent = parent + transform_block(node.potential_gain, node.export_gain, factors_[index].message);
-    }
-    for (std::size_t index = 0; const Factor& factor : factors_) {
-      const Index parent = parents_[index];
-      const Block transposed = factor.inverse.transpose();
-      const Block bus = apply_gains(transposed, factor.potential_gain, factor.export_gain);
-      const Block branch = apply_gains(factor.message, -factor.potential_gain, -factor.export_gain);
-      store_columns(bus, responses_[index].rows[0].data());
-      store_columns(branch, responses_[index].rows[0].data() + kDropMultiplier);
-      const Block covariance = parent == kNoIndex ? Block{} : covariances_[parent][0];
-      const Block spread = bus * covariance;
-      covariances_[index++] = {(spread * bus.transpose()) - (factor.branch * factor.inverse),
-                               transposed + (spread * branch.transpose()),
-                               (branch * covariance * branch.transpose()) - factor.message};
+    : nodes_(std::move(nodes)),
+      parents_(nodes_.size()),
+      local_inverses_(nodes_.size()),
+      bus_responses_(nodes_.size()),
+      branch_responses_(nodes_.size()),
+      covariances_(nodes_.size()),
+      potentials_(nodes_.size()) {
+  means_.reserve((kUnknownsPerNode * nodes_.size()) + kUsualSumCount);
+  means_.resize(kUnknownsPerNode * nodes_.size());
+  const std::array columns{means_.data()};
+  run_vectorized([&]<std::size_t>() {
+    for (std::size_t index = nodes_.size(); index-- > 0;) factorize_node(index);
+    for (std::size_t index = nodes_.size(); index-- > 0;) eliminate_node(index, columns);
+    for (std::size_t index = 0; index < nodes_.size(); ++index) {
+      add_parent_covariance(index);
+      substitute_node(index, columns);
+      potentials_[index] = means_[get_unknown(index, kPotential)];
     }
   });
-  std::vector<std::uint8_t> has_values(nodes.size(), 1);
-  solve_system(means_, has_values);
+}
+
+// With M and E as the blocks of the bus and the branch, and P = (I - M E)^-1, the inverse of the node's own block is
+// [-E P, P'; P, -P M].
+void TreeModel::factorize_node(std::size_t index) {
+  const Node& node = nodes_[index];
+  const Block inverse = (Block::create_identity() - node.bus * node.branch).invert();
+  const Block message = inverse * node.bus;
+  parents_[index] = node.parent;
+  if (node.parent != kNoIndex) nodes_[node.parent].bus = nodes_[node.parent].bus + transform_block(node, message);
+  double* const local_inverse = local_inverses_[index].entries.data();
+  store_columns(split_columns(Block{} - node.branch * inverse), local_inverse, kUnknownsPerNode);
+  store_columns(split_columns(inverse), local_inverse + kUnknownsPerBus, kUnknownsPerNode);
+  const QuadColumns branch_inverse = split_columns(Block{} - message);
+  store_columns(branch_inverse, &covariances_[index].entries[std::size_t{kUnknownsPerBus} * kUnknownsPerNode]);
+  store_columns(apply_gains(node, split_columns(inverse.transpose())), bus_responses_[index].entries.data());
+  store_columns(apply_gains(node, branch_inverse), branch_responses_[index].entries.data());
+  join_pair(node.bus_right_side).store(&means_[get_unknown(index, kPotential)]);
+  join_pair(node.branch_right_side).store(&means_[get_unknown(index, kDropMultiplier)]);
+}
+
+void TreeModel::add_parent_covariance(std::size_t index) {
+  const double* const local_inverse = local_inverses_[index].entries.data();
+  double* const covariance = covariances_[index].entries.data();
+  if (parents_[index] == kNoIndex) {
+    std::ranges::copy(local_inverses_[index].entries, covariance);
+    return;
+  }
+  const double* const parent = covariances_[parents_[index]].entries.data();
+  const double* const bus = bus_responses_[index].entries.data();
+  const double* const branch = branch_responses_[index].entries.data();
+  const auto multiply_parent = [&](const QuadColumns& response) {
+    QuadColumns product;
+    visit_unrolled<kUnknownsPerBus>([&](std::size_t column) {
+      product[column] = multiply_columns(response, parent + (column * kUnknownsPerNode));
+    });
+    return product;
+  };
+  const QuadColumns bus_spread = multiply_parent(load_columns(bus));
+  const QuadColumns branch_spread = multiply_parent(load_columns(branch));
+  visit_unrolled<kUnknownsPerBus>([&](std::size_t column) {
+    const std::size_t first = column * kUnknownsPerNode;
+    const Quad top = multiply_columns(bus_spread, bus + column, kUnknownsPerBus);
+    const Quad bottom = multiply_columns(branch_spread, bus + column, kUnknownsPerBus);
+    (Quad::load(local_inverse + first) + top).store(covariance + first);
+    (Quad::load(local_inverse + first + kUnknownsPerBus) + bottom).store(covariance + first + kUnknownsPerBus);
+    double* const own = covariance + (kUnknownsPerBus * (kUnknownsPerNode + column));
+    (Quad::load(own) + multiply_columns(branch_spread, branch + column, kUnknownsPerBus)).store(own);
+  });
 }
 
 double TreeModel::compute_parent_covariance(Index bus_unknown, Index branch_unknown) const {
   const Index node = branch_unknown / kUnknownsPerNode;
   if (parents_[node] != bus_unknown / kUnknownsPerNode) return 0;
+  const Index row = branch_unknown % kUnknownsPerNode;
+  const auto& response = (row < kUnknownsPerBus ? bus_responses_ : branch_responses_)[node].entries;
   double sum = 0;
-  for (Index other = get_unknown(parents_[node], kPotential); const auto& row : responses_[node].rows)
-    sum += get_covariance(bus_unknown, other++) * row[branch_unknown % kUnknownsPerNode];
+  for (Index column = 0; column < kUnknownsPerBus; ++column) {
+    sum += get_covariance(bus_unknown, get_unknown(parents_[node], kPotential) + column) *
+           response[(column * kUnknownsPerBus) + (row % kUnknownsPerBus)];
+  }
   return sum;
 }
 
-void TreeModel::eliminate_node(std::size_t node, double* values) const {
-  const Factor& factor = factors_[node];
-  double* const bus = values + get_unknown(node, kPotential);
-  const Pair offset = load_pair(bus + kDropMultiplier);
-  const Pair branch = multiply_pair(factor.inverse, load_pair(bus)) - multiply_pair(factor.message, offset);
-  store_pair(offset - multiply_pair(factor.branch, branch), bus);
-  store_pair(branch, bus + kDropMultiplier);
-  if (parents_[node] == kNoIndex) return;
-  double* const parent = values + get_unknown(parents_[node], kPotential);
-  store_pair(load_pair(parent) + Pair{factor.potential_gain * branch.top, factor.export_gain * branch.bottom}, parent);
+// A right side of the branch is an offset of the bus's unknowns. Few columns have one.
+Quad TreeModel::eliminate_values(std::size_t node, double* values) const {
+  double* const offsets = values + kUnknownsPerBus;
+  const Quad offset = Quad::load(offsets);
+  const auto get_bits = [&](std::size_t index) { return std::bit_cast<std::uint64_t>(offsets[index]); };
+  if ((get_bits(0) | get_bits(1) | get_bits(2) | get_bits(3)) != 0)
+    (Quad::load(values) - multiply_columns(split_columns(nodes_[node].bus), offsets)).store(values);
+  const double* const inverse = local_inverses_[node].entries.data();
+  const Quad branch = multiply_columns(load_columns(inverse + kUnknownsPerBus, kUnknownsPerNode), values);
+  (offset + multiply_columns(load_columns(inverse, kUnknownsPerNode), values)).store(values);
+  branch.store(offsets);
+  return apply_gains(nodes_[node], branch);
 }
 
-template <std::size_t kLaneCount>
-void TreeModel::substitute_node(std::size_t node, double* values) const {
-  using Kernel = BlockKernel<kLaneCount, kUnknownsPerNode>;
-  if (parents_[node] == kNoIndex) return;
-  double* const own = values + get_unknown(node, kPotential);
-  (Kernel::Row::load(own) +
-   Kernel::multiply_vector(values + get_unknown(parents_[node], kPotential), responses_[node].rows[0].data(), 4))
-      .store(own);
+void TreeModel::eliminate_node(std::size_t node, std::span<double* const> columns) const {
+  const Index parent = parents_[node];
+  for (double* const values : columns) {
+    const Quad change = eliminate_values(node, values + get_unknown(node, kPotential));
+    if (parent == kNoIndex) continue;
+    double* const target = values + get_unknown(parent, kPotential);
+    (Quad::load(target) + change).store(target);
+  }
 }
 
-void TreeModel::solve_system(std::span<double> values, std::span<std::uint8_t> has_values) const {
-  run_vectorized([&]<std::size_t kLaneCount>() {
+void TreeModel::substitute_node(std::size_t node, std::span<double* const> columns) const {
+  const Index parent = parents_[node];
+  if (parent == kNoIndex) return;
+  const QuadColumns bus = load_columns(bus_responses_[node].entries.data());
+  const QuadColumns branch = load_columns(branch_responses_[node].entries.data());
+  for (double* const values : columns) {
+    const double* const source = values + get_unknown(parent, kPotential);
+    double* const own = values + get_unknown(node, kPotential);
+    const Quad branch_values = Quad::load(own + kUnknownsPerBus) + multiply_columns(branch, source);
+    (Quad::load(own) + multiply_columns(bus, source)).store(own);
+    branch_values.store(own + kUnknownsPerBus);
+  }
+}
+
+void TreeModel::solve_system(std::span<double* const> columns, std::span<std::uint8_t> has_values) const {
+  run_vectorized<4>([&]<std::size_t>() {
     for (std::size_t node = parents_.size(); node-- > 0;) {
       if (has_values[node] == 0) continue;
-      eliminate_node(node, values.data());
+      eliminate_node(node, columns);
       if (parents_[node] != kNoIndex) has_values[parents_[node]] = 1;
     }
-    for (std::size_t node = 0; node < parents_.size(); ++node) substitute_node<kLaneCount>(node, values.data());
+    for (std::size_t node = 0; node < parents_.size(); ++node) substitute_node(node, columns);
   });
 }
 
 // Each node waits for the one before it, so the columns take turns.
 void TreeModel::solve_path(std::span<double* const> columns, std::span<const Index> path) const {
-  run_vectorized([&]<std::size_t kLaneCount>() {
-    for (const Index node : path) {
-      for (double* const values : columns) eliminate_node(node, values);
+  run_vectorized<4>([&]<std::size_t>() {
+    for (const Index node : path) eliminate_node(node, columns);
+    for (const Index node : path | std::views::reverse) substitute_node(node, columns);
+  });
+}
+
+void TreeModel::add_potentials(std::span<const Coefficient> direction, std::span<double> potentials) const {
+  ScratchBuffer<double> buses(kUnknownsPerBus * parents_.size());
+  std::ranges::fill(buses, 0.0);
+  run_vectorized<4>([&]<std::size_t>() {
+    const auto get_bus = [&](std::size_t node) { return &buses[kUnknownsPerBus * node]; };
+    // The solutions of the runs of coefficients at one node add up.
+    for (auto next = direction.begin(); next != direction.end();) {
+      Index node = next->unknown / kUnknownsPerNode;
+      alignas(Quad) std::array<double, kUnknownsPerNode> values{};
+      for (; next != direction.end() && next->unknown / kUnknownsPerNode == node; ++next)
+        values[next->unknown % kUnknownsPerNode] += next->value;
+      for (; node != kNoIndex; node = parents_[node]) {
+        const Quad change = eliminate_values(node, values.data());
+        (Quad::load(get_bus(node)) + Quad::load(values.data())).store(get_bus(node));
+        change.store(values.data());
+        Quad().store(&values[kUnknownsPerBus]);
+      }
     }
-    for (const Index node : path | std::views::reverse) {
-      for (double* const values : columns) substitute_node<kLaneCount>(node, values);
+    for (std::size_t node = 0; node < parents_.size(); ++node) {
+      Quad own = Quad::load(get_bus(node));
+      if (const Index parent = parents_[node]; parent != kNoIndex)
+        own = own + multiply_columns(load_columns(bus_responses_[node].entries.data()), get_bus(parent));
+      own.store(get_bus(node));
+      potentials[node] += own.lanes[0];
     }
   });
 }

@@ -24,11 +24,17 @@ namespace gridse::estimation {
 // The first of the two components of each pair of a node's unknowns.
 enum Quantity : std::uint8_t { kPotential = 0, kBalanceMultiplier = 2, kDropMultiplier = 4, kExport = 6 };
 inline constexpr Index kUnknownsPerNode = 8;
+inline constexpr Index kUnknownsPerBus = 4;
 inline constexpr std::size_t kUsualSumCount = 4;
 
 constexpr Index get_unknown(Index node, Quantity quantity, Index component = 0) {
   return (kUnknownsPerNode * node) + quantity + component;
 }
+
+struct Coefficient {
+  Index unknown = 0;
+  double value = 0;
+};
 
 class TreeModel {
  public:
@@ -36,77 +42,83 @@ class TreeModel {
   using Pair = Vector4<Matrix2>;
 
   struct Node {
-    Index parent = kNoIndex;  // a smaller index
     // On (u, lambda): [information of the readings, B'; B, -covariance of the injection].
     Block bus{};
-    Pair bus_right_side{};
     // On (mu, f): [-covariance of the drop, -Z; -Z', information of the readings].
     Block branch{};
+    Pair bus_right_side{};
     Pair branch_right_side{};
-    Matrix2 potential_gain{};  // N
-    Matrix2 export_gain{};     // A
+    Matrix2 export_gain{};      // A
+    double potential_gain = 0;  // N = diag(this, 1)
+    Index parent = kNoIndex;    // a smaller index
   };
 
   explicit TreeModel(ScratchVector<Node> nodes);
 
-  [[nodiscard]] std::size_t get_node_count() const { return factors_.size(); }
+  [[nodiscard]] std::size_t get_node_count() const { return parents_.size(); }
   // Those of the nodes' unknowns, and then those of add_sum.
-  [[nodiscard]] const ScratchVector<double>& get_means() const { return means_; }
+  [[nodiscard]] const ScratchBuffer<double>& get_means() const { return means_; }
+  // The mean of the first component of each node's potential.
+  [[nodiscard]] std::span<const double> get_potentials() const { return potentials_; }
   // Returns the index of a further unknown with `mean`, which stands for a weighted sum of others.
   Index add_sum(double mean) {
     means_.push_back(mean);
     return means_.size() - 1;
   }
-  // Returns a block of the inverse of K. `row` must not exceed `column`.
-  [[nodiscard]] const Matrix2& get_covariance(Index node, Index row, Index column) const {
-    static constexpr std::array kCorners{&Block::top_left, &Block::top_right, &Block::bottom_left,
-                                         &Block::bottom_right};
-    return covariances_[node][(row / 4) + (column / 4)].*kCorners[(row & 2U) + (column % 4 / 2)];
+  // Returns the covariances of the unknown `column` of a node with its unknowns from `row` on. If `column` is of the
+  // branch, `row` must be too.
+  [[nodiscard]] const double* get_covariances(Index node, Index row, Index column) const {
+    static constexpr std::array<std::uint8_t, kUnknownsPerNode> kColumnStarts{0, 8, 16, 24, 28, 32, 36, 40};
+    return &covariances_[node].entries[kColumnStarts[column] + row];
   }
   // Returns one entry. The unknowns must be of one node, of two trees, or of a branch and of its parent's bus.
   [[nodiscard]] double get_covariance(Index first, Index second) const {
     if (first / kUnknownsPerNode != second / kUnknownsPerNode)
       return compute_parent_covariance(std::min(first, second), std::max(first, second));
-    const Index row = std::min(first, second) % kUnknownsPerNode;
-    const Index column = std::max(first, second) % kUnknownsPerNode;
-    return get_covariance(first / kUnknownsPerNode, row, column)(static_cast<int>(row % 2),
-                                                                 static_cast<int>(column % 2));
+    return *get_covariances(first / kUnknownsPerNode, std::max(first, second) % kUnknownsPerNode,
+                            std::min(first, second) % kUnknownsPerNode);
   }
-  // Replaces `values` by its product with the inverse of K. `has_values` is by node, and is set for each whose values
-  // are not all 0.
-  void solve_system(std::span<double> values, std::span<std::uint8_t> has_values) const;
+  // Replaces each of `columns` by its product with the inverse of K. `has_values` is by node, and is set for each whose
+  // values are not all 0.
+  void solve_system(std::span<double* const> columns, std::span<std::uint8_t> has_values) const;
   // The same for several columns that are 0 outside `path`, which leads from a node to its root. No other values are
   // read or written.
   void solve_path(std::span<double* const> columns, std::span<const Index> path) const;
+  // Adds the first component of each node's potential in K^-1 `direction` to `potentials`.
+  void add_potentials(std::span<const Coefficient> direction, std::span<double> potentials) const;
 
  private:
-  // With M and E as the blocks of a bus and its branch after the elimination of its children:
-  struct Factor {
-    Block branch;   // E
-    Block inverse;  // (I - M E)^-1
-    Block message;  // (I - M E)^-1 M
-    Matrix2 potential_gain;
-    Matrix2 export_gain;
+  // A column-major matrix with one column for each unknown of a bus.
+  template <std::size_t kRowCount>
+  struct alignas(64) BusColumns {
+    std::array<double, kUnknownsPerBus * kRowCount> entries;
   };
 
+  // The columns of the bus's unknowns, and then the branch's own block.
+  struct alignas(64) Covariance {
+    std::array<double, kUnknownsPerBus*(kUnknownsPerNode + kUnknownsPerBus)> entries;
+  };
+
+  void factorize_node(std::size_t index);
+  void add_parent_covariance(std::size_t index);
   [[nodiscard]] double compute_parent_covariance(Index bus_unknown, Index branch_unknown) const;
 
-  // By unknown of the parent's bus: the change of a node's unknowns.
-  struct alignas(64) Response {
-    std::array<std::array<double, kUnknownsPerNode>, 4> rows;
-  };
+  // The steps of the two sweeps. The first leaves at a node its unknowns if its parent's are 0, and returns what it
+  // adds to the right side of the parent's bus.
+  Panel<4, kUnknownsPerBus> eliminate_values(std::size_t node, double* values) const;
+  void eliminate_node(std::size_t node, std::span<double* const> columns) const;
+  void substitute_node(std::size_t node, std::span<double* const> columns) const;
 
-  // The steps of the two sweeps. The first leaves at a node its unknowns if its parent's are 0.
-  void eliminate_node(std::size_t node, double* values) const;
-  template <std::size_t kLaneCount>
-  void substitute_node(std::size_t node, double* values) const;
-
-  ScratchBuffer<Factor> factors_;
-  ScratchBuffer<Response> responses_;
-  std::vector<Index> parents_;
-  // Of the bus, of the bus with the branch, and of the branch.
-  ScratchBuffer<std::array<Block, 3>> covariances_;
-  ScratchVector<double> means_;
+  ScratchVector<Node> nodes_;  // after the elimination of their children
+  ScratchBuffer<Index> parents_;
+  // The change of a node's unknowns with the right side of its bus, while its parent's unknowns are 0.
+  ScratchBuffer<BusColumns<kUnknownsPerNode>> local_inverses_;
+  // The change of the unknowns of a node's bus, and of its branch, with those of its parent's bus.
+  ScratchBuffer<BusColumns<kUnknownsPerBus>> bus_responses_;
+  ScratchBuffer<BusColumns<kUnknownsPerBus>> branch_responses_;
+  ScratchBuffer<Covariance> covariances_;
+  ScratchBuffer<double> means_;
+  ScratchBuffer<double> potentials_;
 };
 
 }  // namespace gridse::estimation

@@ -1,6 +1,6 @@
 #include "estimation/hypotheses/weighing.h"
 
-#include <deque>
+#include <list>
 #include <map>
 
 #include "estimation/hypotheses/outages.h"
@@ -13,8 +13,12 @@ namespace {
 // probability, since those move different buses.
 constexpr std::size_t kSolvedLimit = 4;
 constexpr double kSolvedProbability = 0.005;
+// Smaller odds vanish in a sum with those of the reported topology.
+constexpr double kVanishingLogOdds = -40;
 // The trees lack the mutual impedances and the neutral, which make a load on another phase act up to so much more.
 constexpr double kCoupledShiftScale = 3;
+
+float convert_potential(double potential) { return std::sqrt(2 * std::max(static_cast<float>(potential), 0.0F)); }
 
 class HypothesisScorer {
  public:
@@ -23,7 +27,7 @@ class HypothesisScorer {
 
   [[nodiscard]] std::vector<WeighedAnomaly> weigh_anomalies(const Competition& competition) const {
     std::vector<WeighedAnomaly> anomalies;
-    std::vector<double> rest;
+    ScratchBuffer<double> rest;
     for (const ScoredCandidate& score : competition.candidates) {
       const double probability = compute_exponential(score.log_evidence - competition.log_evidence);
       if (probability < kNegligibleProbability) break;
@@ -39,9 +43,8 @@ class HypothesisScorer {
           anomaly.cause.estimated_offset *= static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
         if (rest.empty()) rest = score.rest->fit.compute_potentials();
         if (is_solved) {
-          const std::vector<double> potentials = fit.compute_potentials();
-          anomaly.magnitudes = convert_potentials(model_, potentials);
-          limit_shifts(potentials, rest, anomaly.magnitudes);
+          anomaly.magnitudes.resize(model_.tree.vertices.size());
+          set_magnitudes(fit.compute_potentials(), rest, anomaly.magnitudes);
         }
       }
       anomalies.push_back(std::move(anomaly));
@@ -51,11 +54,13 @@ class HypothesisScorer {
 
   std::vector<TopologyChange> weigh_changes(std::span<const BorderEntry> borders) && {
     const Outages outages = list_outages(model_, table_, borders);
-    for (const ScoredCandidate& score : score_changes(selection_.pool, reported_, outages.hypotheses)) {
-      const Hypothesis& outage = *score.candidate;
-      add_change(score, {.open_id = outage.cause ? std::optional(outage.cause->element_id) : std::nullopt,
-                         .outage_node = outage.node,
-                         .has_zero_reading = outages.has_zero_reading[outage.node]});
+    // The log odds of the wires of one branch add up.
+    const double min_log_evidence = model_.is_per_phase() ? -kInfinity : min_log_evidence_;
+    for (const ScoredChange& score : score_changes(selection_.pool, reported_, outages.changes, min_log_evidence)) {
+      const Index node = score.change->cut.node;
+      add_change(score, {.open_id = score.change->branch_id,
+                         .outage_node = node,
+                         .has_zero_reading = outages.has_zero_reading[node]});
     }
     if (model_.is_per_phase()) add_ganged_openings();
     std::vector<bool> is_tested(table_.nodes.size());
@@ -91,7 +96,7 @@ class HypothesisScorer {
     return fit;
   }
 
-  void add_change(const ScoredCandidate& score, TopologyChange change) {
+  void add_change(const ScoredChange& score, TopologyChange change) {
     change.log_odds = score.log_evidence - reported_.fit.get_log_evidence();
     scores_.emplace_back(score, std::move(change));
   }
@@ -124,31 +129,31 @@ class HypothesisScorer {
     }
   }
 
-  void add_openings(const FittedExplanation& explanation, std::vector<Hypothesis> openings,
-                    std::optional<Id> closed_id) {
-    for (const ScoredCandidate& score :
-         score_changes(selection_.pool, explanation, candidates_.emplace_back(std::move(openings))))
-      add_change(score, {.open_id = score.candidate->cause->element_id, .closed_id = closed_id});
+  void add_openings(const FittedExplanation& explanation, std::vector<Change> openings, std::optional<Id> closed_id) {
+    for (const ScoredChange& score :
+         score_changes(selection_.pool, explanation, candidates_.emplace_back(std::move(openings)), min_log_evidence_))
+      add_change(score, {.open_id = score.change->branch_id, .closed_id = closed_id});
   }
 
   // `is_tested` is by node, and marks the openings of earlier closed ties.
   void add_loop_changes(const TableTie& tie, std::vector<bool>& is_tested) {
-    const grid::PlanBranch& branch = *table_.nodes[tie.leaf].branch;
-    const double determinant = table_.compute_loop_determinant(tie);
-    std::vector<Hypothesis> openings;
+    const TableNode& leaf = table_.nodes[tie.leaf];
+    const double log_weight =
+        compute_logarithm((leaf.is_closed ? kOpeningOdds : kTransferOdds) / table_.compute_loop_determinant(tie));
+    std::vector<Change> openings;
     for (const Index node : table_.list_path(tie)) {
-      if (branch.is_closed() ? is_tested[node] : node == tie.leaf) continue;
-      is_tested[node] = is_tested[node] || branch.is_closed();
-      openings.push_back(table_.create_opening(node, branch.is_closed() ? kOpeningOdds : kTransferOdds, determinant));
+      if (leaf.is_closed ? is_tested[node] : node == tie.leaf) continue;
+      is_tested[node] = is_tested[node] || leaf.is_closed;
+      openings.push_back(table_.create_opening(node, log_weight));
     }
-    if (branch.is_closed()) return add_openings(reported_, std::move(openings), std::nullopt);
-    const Member closure = solve_columns(table_.model, table_.create_closure(tie, kClosureOdds));
-    for (const ScoredCandidate& score :
-         score_changes(selection_.pool, reported_, candidates_.emplace_back(1, *closure))) {
-      add_change(score, {.closed_id = branch.id});
+    if (leaf.is_closed) return add_openings(reported_, std::move(openings), std::nullopt);
+    const Change closure{.branch_id = leaf.branch_id,
+                         .equations = solve_columns(table_.model, table_.create_closure(tie, kClosureOdds))};
+    for (const ScoredChange& score : score_changes(selection_.pool, reported_, candidates_.emplace_back(1, closure))) {
+      add_change(score, {.closed_id = leaf.branch_id});
       Explanation closed = score.rest->explanation;
-      closed.add_fixed(closure);
-      add_openings({closed}, openings, branch.id);
+      closed.add_fixed(closure.equations);
+      add_openings(closed_explanations_.emplace_back(closed), openings, leaf.branch_id);
     }
   }
 
@@ -175,12 +180,14 @@ class HypothesisScorer {
   }
 
   // `rest` has the potentials without the hypothesis.
-  static void limit_shifts(std::span<const double> potentials, std::span<const double> rest,
-                           std::span<AlternativeMagnitude> magnitudes) {
-    for (std::size_t vertex = 0; vertex < magnitudes.size(); ++vertex) {
-      const double change = std::abs(potentials[vertex] - rest[vertex]);
-      magnitudes[vertex].shift_limit = static_cast<float>(change) / magnitudes[vertex].value;
-    }
+  static void set_magnitudes(std::span<const double> potentials, std::span<const double> rest,
+                             std::span<AlternativeMagnitude> magnitudes) {
+    run_vectorized<4>([&]<std::size_t>() {
+      for (std::size_t vertex = 0; vertex < magnitudes.size(); ++vertex) {
+        const float value = convert_potential(potentials[vertex]);
+        magnitudes[vertex] = {value, static_cast<float>(std::abs(potentials[vertex] - rest[vertex])) / value};
+      }
+    });
   }
 
   [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(std::span<const double> potentials,
@@ -198,8 +205,11 @@ class HypothesisScorer {
   const HypothesisTable& table_;
   const Selection& selection_;
   FittedExplanation reported_{selection_.explanation};
-  std::deque<std::vector<Hypothesis>> candidates_;  // which scores_ refer to
-  std::vector<std::pair<ScoredCandidate, TopologyChange>> scores_;
+  double min_log_evidence_ = reported_.fit.get_log_evidence() + kVanishingLogOdds;
+  // `scores_` refers to these two.
+  std::list<std::vector<Change>> candidates_;
+  std::list<FittedExplanation> closed_explanations_;
+  std::vector<std::pair<ScoredChange, TopologyChange>> scores_;
 };
 
 }  // namespace
@@ -207,19 +217,17 @@ class HypothesisScorer {
 std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials) {
   std::vector<AlternativeMagnitude> magnitudes(model.tree.vertices.size());
   for (Index vertex = 0; vertex < magnitudes.size(); ++vertex)
-    magnitudes[vertex].value = std::sqrt(2 * static_cast<float>(std::max(potentials[vertex], 0.0)));
+    magnitudes[vertex].value = convert_potential(potentials[vertex]);
   return magnitudes;
 }
 
-Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
+Weighing weigh_hypotheses(const FeederModel& model, const HypothesisTable& table, const Selection& selection,
                           std::span<const BorderEntry> borders) {
   HypothesisScorer scorer(model, table, selection);
-  Weighing weighing;
+  Weighing weighing{table.layout};
   for (const Competition& competition : selection.competitions)
     weighing.competitions.push_back(scorer.weigh_anomalies(competition));
   weighing.changes = std::move(scorer).weigh_changes(borders);
-  weighing.nodes = std::move(table.nodes);
-  weighing.ties = std::move(table.ties);
   return weighing;
 }
 

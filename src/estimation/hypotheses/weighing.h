@@ -50,8 +50,7 @@ struct BorderPotential {
 };
 
 struct Weighing {
-  std::vector<TableNode> nodes;
-  std::vector<TableTie> ties;
+  std::shared_ptr<const TableLayout> layout;
   std::vector<TopologyChange> changes;
   // Each by descending probability.
   std::vector<std::vector<WeighedAnomaly>> competitions;
@@ -63,7 +62,7 @@ struct Weighing {
 
 std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials);
 
-Weighing weigh_hypotheses(const FeederModel& model, HypothesisTable&& table, const Selection& selection,
+Weighing weigh_hypotheses(const FeederModel& model, const HypothesisTable& table, const Selection& selection,
                           std::span<const BorderEntry> borders);
 
 }  // namespace gridse::estimation

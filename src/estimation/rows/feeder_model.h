@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "estimation/hypotheses/table_layout.h"
 #include "estimation/level/partition.h"
 #include "estimation/report/loading_bound.h"
 #include "estimation/rows/anchors.h"
@@ -44,6 +45,7 @@ struct FeederModel {
       add_borders(circuits.size() - 1);
     }
     mark_anchors(*plan, tree, circuits);
+    table_layout = std::make_shared<const TableLayout>(*this, std::vector(circuits.size(), true));
     if (!is_per_phase()) return;
     mark_phases(*plan, tree, circuits);
     conductor_sweep.emplace(*plan, tree);
@@ -82,10 +84,10 @@ struct FeederModel {
 
   // The arrays that the table of hypotheses and the reports add to those.
   void queue_elements() const {
-    for (std::size_t zone = 0; const grid::ZonePlan& elements : plan->zones) {
-      prefetch_arrays(Prefetch::kQueued, elements.branches, elements.buses, elements.nodes, elements.appliances,
-                      circuits[zone].bus_variables, circuits[zone].branch_variables);
-      ++zone;
+    prefetch_arrays(Prefetch::kQueued, table_layout->nodes, table_layout->variables);
+    for (std::size_t zone = 0; const Circuit& circuit : circuits) {
+      prefetch_arrays(Prefetch::kQueued, table_layout->branch_nodes[zone++], circuit.bus_variables,
+                      circuit.branch_variables);
     }
   }
 
@@ -98,6 +100,7 @@ struct FeederModel {
   std::vector<std::size_t> first_sensors{0};  // by zone, and then the number of sensors
   std::vector<CorrectedSensor> sensor_corrections;
   std::vector<FeederBorder> borders;
+  std::shared_ptr<const TableLayout> table_layout;  // with all zones
   mutable std::deque<PartitionCache> zone_partitions;
   mutable PartitionCache feeder_partitions;
 };

@@ -28,7 +28,8 @@ class HypothesisFitTest : public testing::Test {
       node.bus_right_side = {Vector2{1e2 * draw_number(), 0}, to_vector(0.1 * draw_complex())};
       node.branch.top_left = Matrix2::create_identity() * (index++ == 0 ? -1 : -1e-5);
       node.branch.top_right = node.branch.bottom_left = -Matrix2::create_conjugate_product(Vector2{0.02, 0.01});
-      node.potential_gain = node.export_gain = Matrix2::create_identity();
+      node.potential_gain = 1;
+      node.export_gain = Matrix2::create_identity();
     }
     return TreeModel(std::move(nodes));
   }
@@ -84,15 +85,47 @@ TEST_F(HypothesisFitTest, ColumnsOnAPathGiveTheSameGains) {
   EXPECT_NEAR(path_fit.compute_potentials()[7], full_fit.compute_potentials()[7], 1e-12);
 }
 
+TEST_F(HypothesisFitTest, CutGainsEqualThoseOfTheirEquations) {
+  Fit fit(model_, draw_members());
+  std::vector<Cut> cuts;
+  for (Index node = 1; node < kTreeNodeCount; ++node)
+    cuts.push_back({node, node % 3 == 0 ? kDropMultiplier : kBalanceMultiplier, 2 + draw_number(), 1e-6});
+
+  const ScratchBuffer<double> gains = fit.compute_cut_gains(cuts);
+
+  for (std::size_t index = 0; index < cuts.size(); ++index) {
+    Hypothesis hypothesis;
+    cuts[index].append_equations(hypothesis);
+    EXPECT_NEAR(gains[index], fit.compute_gain(hypothesis), 1e-7) << index;
+  }
+}
+
+TEST_F(HypothesisFitTest, GainsOfCompactFormsEqualThoseOfTheirEquations) {
+  Fit fit(model_, draw_members());
+  std::vector<Anomaly> anomalies;
+  for (Index node = 0; node < kTreeNodeCount; node += 3) anomalies.push_back(draw_anomaly(node + (node == 0 ? 1 : -1)));
+  std::vector<Hypothesis> candidates;
+  std::ranges::transform(anomalies, std::back_inserter(candidates), &Anomaly::create_hypothesis);
+
+  const ScratchBuffer<double> gains = compute_gains(fit, candidates, -kInfinity);
+
+  for (std::size_t index = 0; index < candidates.size(); ++index)
+    EXPECT_NEAR(gains[index], fit.compute_gain(candidates[index]), 1e-7) << index;
+}
+
 TEST_F(HypothesisFitTest, SumsStandForTheirDirections) {
   std::array<Direction, 2> directions;
-  for (Direction& direction : directions) {
-    for (int count = 0; count < 20; ++count)
-      direction.push_back({get_unknown(draw_node(), kBalanceMultiplier), draw_number()});
+  std::array weights{BalanceWeights(kTreeNodeCount), BalanceWeights(kTreeNodeCount)};
+  for (std::size_t index = 0; index < directions.size(); ++index) {
+    for (int count = 0; count < 20; ++count) {
+      const Index node = draw_node();
+      directions[index].push_back({get_unknown(node, kBalanceMultiplier), draw_number()});
+      weights[index][node][0] += directions[index].back().value;
+    }
   }
   Fit long_fit(model_, draw_members());
   Fit short_fit = long_fit;
-  for (const Direction* direction = directions.data(); const Equation& sum : add_sums(model_, directions)) {
+  for (const Direction* direction = directions.data(); const Equation& sum : add_sums(model_, weights)) {
     long_fit.add_member(solve_columns(model_, Hypothesis().add_error(*direction++, 0.1, 0.04)));
     Hypothesis factor;
     factor.add_error(sum.direction, 0.1, 0.04).equations[0].column = sum.column;
