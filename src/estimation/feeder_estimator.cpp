@@ -333,7 +333,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     if (!zone.suspicion && is_unbalanced) zone.suspicion = {SuspectReason::kUnbalance};
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
-  list_zero_sensors(model_->tree, get_plan(), pass.readings, result.zones);
+  list_zero_sensors(*model_, pass.readings, result.zones);
   if (!solutions.empty()) add_feeder_evidence(*model_, solutions, suspicions[0], result.evidence);
   if (has_joint) result.evidence.discount_distorted_feeders();
   return result;

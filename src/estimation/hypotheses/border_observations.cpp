@@ -79,8 +79,8 @@ bool shifts_vertex(std::span<const WeighedAnomaly> competition, Index vertex, do
   for (const WeighedAnomaly& anomaly : competition) {
     remaining_probability -= anomaly.probability;
     if (anomaly.magnitudes.empty()) continue;
-    if (!(std::abs(anomaly.magnitudes[vertex].value - magnitude) < kHeadMagnitudeSigma)) return true;
-    largest_change = std::max<double>(largest_change, anomaly.magnitudes[vertex].shift_limit);
+    if (!(std::abs(anomaly.magnitudes[vertex] - magnitude) < kHeadMagnitudeSigma)) return true;
+    largest_change = std::max<double>(largest_change, anomaly.shift_limits[vertex]);
   }
   return remaining_probability > kCoveredProbability && largest_change > kHeadMagnitudeSigma;
 }
@@ -172,7 +172,7 @@ Weighing weigh_with_borders(const FeederModel& model, const HypothesisTable& tab
         create_border_member(table, std::move(observation), std::sqrt(2 * std::numbers::pi) * kWrongPotentialSigma));
   }
   const Selection selection = table.explain_readings(std::move(observations));
-  std::vector<AlternativeMagnitude> tied_magnitudes;
+  AlternativeMagnitudes tied_magnitudes;
   // In a balanced feeder that has widened flawless estimates, and covered no further event.
   if (model.is_per_phase() && std::ranges::any_of(tie_leaves, [&](Index leaf) { return table.nodes[leaf].is_closed; }))
     tied_magnitudes = convert_potentials(model, selection.explanation.create_fit().compute_potentials());

@@ -25,6 +25,13 @@ void visit_lanes(std::size_t count, const auto& visit) {
   for (; first < count; ++first) visit.template operator()<double>(first);
 }
 
+template <typename Real>
+Real load_floats(const float* source) {
+  return [&]<std::size_t... kLane>(std::index_sequence<kLane...>) {
+    return Real{source[kLane]...};
+  }(std::make_index_sequence<kLanesIn<Real>>());
+}
+
 // By vertex: how far the hypotheses move its magnitude from the estimate.
 struct Shifts {
   explicit Shifts(std::size_t count)
@@ -97,7 +104,7 @@ class MixtureBuilder {
   // The other side of a tie may have an error of its model, which the estimate has spread over both feeders. A table
   // per phase can itself be off by twice the negligible shift, so a smaller one makes no zone suspect.
   void add_tied_shifts() {
-    for (Index vertex = 0; const double shift : compute_shifts(weighing_.tied_magnitudes, /*is_limited=*/false))
+    for (Index vertex = 0; const double shift : compute_shifts(weighing_.tied_magnitudes))
       add_shift(vertex++, shift < kNegligibleShift ? 0 : shift, 1, /*can_mislead=*/shift > 2 * kNegligibleShift);
   }
 
@@ -158,7 +165,7 @@ class MixtureBuilder {
       for (const std::optional<Id>& id : {change.open_id, change.closed_id}) {
         if (id) branch_probabilities[*id] += probability;
       }
-      if (!is_improbable) add_shifts(compute_shifts(change.magnitudes, /*is_limited=*/false), 1, probability);
+      if (!is_improbable) add_shifts(compute_shifts(change.magnitudes), 1, probability);
       if (change.port_shift) add_common_shift(*change.port_shift, probability);
     }
     add_branch_causes(branch_probabilities);
@@ -209,8 +216,9 @@ class MixtureBuilder {
       if (probability < kNegligibleProbability) break;
       const Cause& cause = anomaly.cause;
       add_cause(anomaly.zone, cause, probability);
+      const bool is_limited = !is_model_error(cause.kind) || model_error_probability <= 0.5;
       ScratchBuffer<double> shifts =
-          compute_shifts(anomaly.magnitudes, !is_model_error(cause.kind) || model_error_probability <= 0.5);
+          compute_shifts(anomaly.magnitudes, is_limited ? anomaly.shift_limits.data() : nullptr);
       // The trees lack the mutual impedances, and so misjudge which phase moves most.
       if (model_.is_per_phase() && (cause.kind == CauseKind::kPhaseLabel || cause.kind == CauseKind::kBadJoint))
         spread_across_phases(shifts);
@@ -249,21 +257,16 @@ class MixtureBuilder {
         &shifts_.misleading_probabilities[first]);
   }
 
-  // A shift is 0 if either magnitude is missing.
-  [[nodiscard]] ScratchBuffer<double> compute_shifts(std::span<const AlternativeMagnitude> magnitudes,
-                                                     bool is_limited) const {
+  // A shift is 0 if either magnitude is missing. `limits` is null or by vertex.
+  [[nodiscard]] ScratchBuffer<double> compute_shifts(std::span<const float> magnitudes,
+                                                     const float* limits = nullptr) const {
     ScratchBuffer<double> shifts(magnitudes.size());
-    const double lowest_limit = is_limited ? 0 : kInfinity;
     run_vectorized<4>([&]<std::size_t kLaneCount>() {
       visit_lanes<kLaneCount>(shifts.size(), [&]<typename Real>(std::size_t first) {
-        std::array<std::array<double, kLanesIn<Real>>, 2> fields{};
-        for (std::size_t lane = 0; lane < kLanesIn<Real>; ++lane) {
-          fields[0][lane] = magnitudes[first + lane].value;
-          fields[1][lane] = magnitudes[first + lane].shift_limit;
-        }
-        const Real difference = std::bit_cast<Real>(fields[0]) - load_lanes<Real>(&magnitudes_[first]);
+        const Real difference = load_floats<Real>(&magnitudes[first]) - load_lanes<Real>(&magnitudes_[first]);
         const Real shift = get_maximum<Real>(Real{}, get_maximum<Real>(difference, -difference));
-        store_lanes<Real>(get_minimum<Real>(shift, std::bit_cast<Real>(fields[1]) + lowest_limit), &shifts[first]);
+        store_lanes<Real>(limits == nullptr ? shift : get_minimum<Real>(shift, load_floats<Real>(limits + first)),
+                          &shifts[first]);
       });
     });
     return shifts;

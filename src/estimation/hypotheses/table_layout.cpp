@@ -24,6 +24,7 @@ void set_branch(const grid::PlanBranch& branch, Complex ratio, TableNode& node) 
   node.is_transformer = is_transformer(branch);
   node.phase_shift = node.is_transformer ? static_cast<float>(compute_angle(ratio)) : 0;
   node.is_calibrated = branch.correction.has_value();
+  node.has_tap_changer = branch.tap_step != 0;
   node.can_have_joint = branch.kind == grid::BranchKind::kLine;
 }
 

@@ -32,6 +32,7 @@ struct TableNode {
   bool is_between_phases : 1 = false;  // a transformer's core with a coil between two phases
   bool is_calibrated : 1 = false;
   bool is_at_to_end : 1 = false;
+  bool has_tap_changer : 1 = false;
   bool can_have_joint : 1 = false;
 };
 

@@ -18,8 +18,6 @@ constexpr double kVanishingLogOdds = -40;
 // The trees lack the mutual impedances and the neutral, which make a load on another phase act up to so much more.
 constexpr double kCoupledShiftScale = 3;
 
-float convert_potential(double potential) { return std::sqrt(2 * std::max(static_cast<float>(potential), 0.0F)); }
-
 class HypothesisScorer {
  public:
   HypothesisScorer(const FeederModel& model, const HypothesisTable& table, const Selection& selection)
@@ -43,8 +41,7 @@ class HypothesisScorer {
           anomaly.cause.estimated_offset *= static_cast<float>(fit.compute_first_amplitude(fit.get_member_count() - 1));
         if (rest.empty()) rest = score.rest->fit.compute_potentials();
         if (is_solved) {
-          anomaly.magnitudes.resize(model_.tree.vertices.size());
-          set_magnitudes(fit.compute_potentials(), rest, anomaly.magnitudes);
+          set_magnitudes(fit.compute_potentials(), rest, anomaly);
         }
       }
       anomalies.push_back(std::move(anomaly));
@@ -180,23 +177,23 @@ class HypothesisScorer {
   }
 
   // `rest` has the potentials without the hypothesis.
-  static void set_magnitudes(std::span<const double> potentials, std::span<const double> rest,
-                             std::span<AlternativeMagnitude> magnitudes) {
+  void set_magnitudes(std::span<const double> potentials, std::span<const double> rest, WeighedAnomaly& anomaly) const {
+    anomaly.magnitudes = convert_potentials(model_, potentials);
+    anomaly.shift_limits.resize(anomaly.magnitudes.size());
     run_vectorized<4>([&]<std::size_t>() {
-      for (std::size_t vertex = 0; vertex < magnitudes.size(); ++vertex) {
-        const float value = convert_potential(potentials[vertex]);
-        magnitudes[vertex] = {value, static_cast<float>(std::abs(potentials[vertex] - rest[vertex])) / value};
-      }
+      const std::span<const float> magnitudes = anomaly.magnitudes;
+      float* const limits = anomaly.shift_limits.data();
+      for (std::size_t vertex = 0; vertex < magnitudes.size(); ++vertex)
+        limits[vertex] = static_cast<float>(std::abs(potentials[vertex] - rest[vertex])) / magnitudes[vertex];
     });
   }
 
-  [[nodiscard]] std::vector<AlternativeMagnitude> compute_magnitudes(std::span<const double> potentials,
-                                                                     Index outage_node) const {
-    std::vector<AlternativeMagnitude> magnitudes = convert_potentials(model_, potentials);
+  [[nodiscard]] AlternativeMagnitudes compute_magnitudes(std::span<const double> potentials, Index outage_node) const {
+    AlternativeMagnitudes magnitudes = convert_potentials(model_, potentials);
     for (Index vertex = outage_node; vertex < magnitudes.size(); ++vertex) {
       const Index parent = table_.nodes[vertex].parent;
-      if (vertex == outage_node || (parent != kNoIndex && std::isnan(magnitudes[parent].value)))
-        magnitudes[vertex].value = std::numeric_limits<float>::quiet_NaN();
+      if (vertex == outage_node || (parent != kNoIndex && std::isnan(magnitudes[parent])))
+        magnitudes[vertex] = std::numeric_limits<float>::quiet_NaN();
     }
     return magnitudes;
   }
@@ -214,10 +211,14 @@ class HypothesisScorer {
 
 }  // namespace
 
-std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials) {
-  std::vector<AlternativeMagnitude> magnitudes(model.tree.vertices.size());
-  for (Index vertex = 0; vertex < magnitudes.size(); ++vertex)
-    magnitudes[vertex].value = convert_potential(potentials[vertex]);
+AlternativeMagnitudes convert_potentials(const FeederModel& model, std::span<const double> potentials) {
+  AlternativeMagnitudes magnitudes(model.tree.vertices.size());
+  run_vectorized<4>([&]<std::size_t>() {
+    // Unlike std::max, this sum vectorizes.
+    std::ranges::transform(potentials.first(magnitudes.size()), magnitudes.begin(), [](double potential) {
+      return std::sqrt(static_cast<float>(potential + std::abs(potential)));
+    });
+  });
   return magnitudes;
 }
 

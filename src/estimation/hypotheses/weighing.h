@@ -3,17 +3,13 @@
 // Scores the hypotheses of one feeder. The result is small, and needs neither the table nor the final estimate.
 
 #include "estimation/hypotheses/table.h"
+#include "estimation/linear/matrix_list.h"
 #include "estimation/report/zone_report.h"
 
 namespace gridse::estimation {
 
-// The magnitude of one vertex under a hypothesis.
-struct AlternativeMagnitude {
-  float value = 0;  // NaN without supply
-  // Of an anomaly: its distance from that without the anomaly. The table is less exact than the estimate, so this
-  // limits a shift.
-  float shift_limit = 0;
-};
+// By vertex: the magnitudes under a hypothesis. Empty if it was not solved.
+using AlternativeMagnitudes = UninitializedVector<float>;
 
 // Another topology.
 struct TopologyChange {
@@ -24,8 +20,8 @@ struct TopologyChange {
   Index outage_node = kNoIndex;
   bool has_zero_reading = false;  // see Outages
   bool is_ganged = false;         // most of its odds are those of the opening of all wires of its branch
-  // By vertex, for the most probable changes that this feeder has scored.
-  std::vector<AlternativeMagnitude> magnitudes;
+  // For the most probable changes that this feeder has scored. NaN without supply.
+  AlternativeMagnitudes magnitudes;
   std::optional<double> port_shift;  // for one that a coordinator has scored
 };
 
@@ -36,8 +32,10 @@ struct WeighedAnomaly {
   Cause cause;
   Index zone = 0;
   double probability = 0;  // under the reported topology
-  // By vertex, for the most probable ones of a competition.
-  std::vector<AlternativeMagnitude> magnitudes;
+  // For the most probable ones of a competition.
+  AlternativeMagnitudes magnitudes;
+  // Their distances from those without the anomaly. The table is less exact than the estimate, so these limit a shift.
+  UninitializedVector<float> shift_limits;
   std::optional<RejectedState> state;
   // The error bars cover this multiple of its shifts, for the uncertainty of their size.
   double shift_scale = 1;
@@ -57,10 +55,10 @@ struct Weighing {
   // If no border has been observed: the posterior at each bus that could be.
   std::vector<BorderPotential> border_potentials;
   // Per phase, with a closed tie: by vertex, those of the best explanation.
-  std::vector<AlternativeMagnitude> tied_magnitudes;
+  AlternativeMagnitudes tied_magnitudes;
 };
 
-std::vector<AlternativeMagnitude> convert_potentials(const FeederModel& model, std::span<const double> potentials);
+AlternativeMagnitudes convert_potentials(const FeederModel& model, std::span<const double> potentials);
 
 Weighing weigh_hypotheses(const FeederModel& model, const HypothesisTable& table, const Selection& selection,
                           std::span<const BorderEntry> borders);

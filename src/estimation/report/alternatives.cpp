@@ -45,8 +45,8 @@ struct Rejection {
 
 // A voltage reading that keeps its weight may still be far from the estimate.
 bool is_outvoted(const Row& row, const Verdict& verdict) {
-  return verdict.is_used && !row.is_pseudo_observation() &&
-         square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0];
+  return square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0] && verdict.is_used &&
+         !row.is_pseudo_observation();
 }
 
 double compute_power_error(const Row& row, const Verdict& verdict) {
@@ -57,7 +57,10 @@ double compute_power_error(const Row& row, const Verdict& verdict) {
 class AlternativeFinder {
  public:
   AlternativeFinder(const FeederModel& model, std::span<const ZoneSolution> zones, bool has_loaded_open_branch)
-      : tree_(model.tree), has_loaded_open_branch_(has_loaded_open_branch), subtrees_(tree_.vertices.size()) {
+      : tree_(model.tree),
+        nodes_(model.table_layout->nodes),
+        has_loaded_open_branch_(has_loaded_open_branch),
+        subtrees_(tree_.vertices.size()) {
     for (const ZoneSolution& zone : zones) {
       add_rejections(zone);
       add_foreign_buses(zone);
@@ -73,8 +76,12 @@ class AlternativeFinder {
       }
     }
     if (voltages_.empty() && flows_.empty() && taps_.empty() && contradicted_roots.empty()) return;
-    for (const ZoneSolution& zone : zones) add_evidence(zone);
-    sum_subtrees();
+    for (const ZoneSolution& zone : zones) add_voltage_evidence(zone);
+    sum_voltage_evidence();
+    if (!flows_.empty()) {
+      for (const ZoneSolution& zone : zones) add_flow_evidence(zone);
+      sum_flow_evidence();
+    }
     result_.has_contradicted_supply =
         std::ranges::any_of(contradicted_roots, [&](Index root) { return !subtrees_[root].is_confirmed; });
     result_.voltage_shifts.resize(subtrees_.size());
@@ -82,8 +89,11 @@ class AlternativeFinder {
     for (const Rejection& voltage : voltages_) add_voltage_alternative(voltage);
     for (const Index tap : taps_) add_joint_alternative(tap);
     for (const Rejection& flow : flows_) add_flow_alternative(flow);
-    propagate_shifts();
+    if (has_shift_) propagate_shifts();
     if (!joints_.empty()) propagate_joint_errors(zones);
+    if (has_shift_ || !joints_.empty()) return;
+    result_.voltage_shifts.clear();
+    result_.current_shifts.clear();
   }
 
   Alternatives take_result() && { return std::move(result_); }
@@ -91,11 +101,11 @@ class AlternativeFinder {
  private:
   void add_rejections(const ZoneSolution& zone) {
     const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
-    for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
+    for (const Index index : zone.circuit->get_row_indices(RowKind::kVoltage, RowKind::kCurrentMagnitude)) {
       const Verdict& verdict = zone.verdicts[index];
       const RowSource& source = zone.circuit->rows[index];
       const Row& row = zone.rows[index];
-      if (!verdict.is_rejected && !(row.kind == RowKind::kVoltage && is_outvoted(row, verdict))) continue;
+      if (!verdict.is_rejected && !(source.kind == RowKind::kVoltage && is_outvoted(row, verdict))) continue;
       Rejection rejection{zone.plan->sensors[source.sensor].id, vertices[source.bus],
                           std::abs(row.value[0] - verdict.estimate[0]), source.is_faulty};
       if (row.kind == RowKind::kVoltage) {
@@ -110,9 +120,10 @@ class AlternativeFinder {
   }
 
   void add_doubted_taps(const ZoneSolution& zone) {
-    for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-      const Verdict& verdict = *next++;
-      if (source.tap_step == 0 || !(std::abs(verdict.estimate[0]) > kVisibleRatioError)) continue;
+    for (const Index row : zone.circuit->tap_rows) {
+      const RowSource& source = zone.circuit->rows[row];
+      const Verdict& verdict = zone.verdicts[row];
+      if (!(std::abs(verdict.estimate[0]) > kVisibleRatioError)) continue;
       const Index vertex = tree_.branch_vertices[zone.zone][source.branch];
       const Complex power = zone.variables[zone.circuit->bus_variables[source.bus]].value *
                             std::conj(zone.variables[zone.circuit->branch_variables[source.branch]].value);
@@ -127,7 +138,7 @@ class AlternativeFinder {
   void add_foreign_buses(const ZoneSolution& zone) {
     const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
     for (Index bus = zone.plan->owned_bus_count; bus < vertices.size(); ++bus) {
-      if (tree_.vertices[vertices[bus]].is_owned || !zone.plan->buses[bus].is_energized) continue;
+      if (tree_.vertices[vertices[bus]].is_owned || zone.circuit->bus_variables[bus] == kNoIndex) continue;
       const VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[bus]];
       Subtree& subtree = subtrees_[vertices[bus]];
       subtree.is_confirmed |= voltage.evidence.has_confirmed_voltage;
@@ -137,16 +148,21 @@ class AlternativeFinder {
     }
   }
 
-  void add_evidence(const ZoneSolution& zone) {
+  void add_voltage_evidence(const ZoneSolution& zone) {
+    for (const Index index : zone.circuit->get_row_indices(RowKind::kVoltage)) {
+      const Verdict& verdict = zone.verdicts[index];
+      subtrees_[tree_.bus_vertices[zone.zone][zone.circuit->rows[index].bus]].is_confirmed |=
+          verdict.is_used && can_confirm_voltage(zone.rows[index]) && !is_outvoted(zone.rows[index], verdict);
+    }
+  }
+
+  void add_flow_evidence(const ZoneSolution& zone) {
     const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
-    for (std::size_t index = 0; index < zone.rows.size(); ++index) {
+    for (const Index index : zone.circuit->get_row_indices(RowKind::kPower, RowKind::kUnbalance)) {
       const RowSource& source = zone.circuit->rows[index];
       const Verdict& verdict = zone.verdicts[index];
       Subtree& subtree = subtrees_[vertices[source.bus]];
-      if (source.kind == RowKind::kVoltage) {
-        subtree.is_confirmed |=
-            verdict.is_used && can_confirm_voltage(zone.rows[index]) && !is_outvoted(zone.rows[index], verdict);
-      } else if (source.appliance_kind && source.appliance_kind != grid::ApplianceKind::kShunt) {
+      if (source.appliance_kind && source.appliance_kind != grid::ApplianceKind::kShunt) {
         if (verdict.is_rejected) subtree.rejected_power += compute_power_error(zone.rows[index], verdict);
         if (!verdict.is_used || zone.readings[source.sensor].origin != grid::Origin::kMeasured)
           subtree.unmeasured_power +=
@@ -175,14 +191,21 @@ class AlternativeFinder {
     }
   }
 
-  void sum_subtrees() {
+  void sum_voltage_evidence() {
     for (Subtree& subtree : subtrees_) subtree.is_confirmed_before_taps = subtree.is_measured = subtree.is_confirmed;
     for (std::size_t index = subtrees_.size(); index-- > 0;) {
-      if (tree_.vertices[index].parent == kNoIndex) continue;
-      Subtree& parent = subtrees_[tree_.vertices[index].parent];
+      if (nodes_[index].parent == kNoIndex) continue;
+      Subtree& parent = subtrees_[nodes_[index].parent];
       parent.is_confirmed |= subtrees_[index].is_confirmed;
-      parent.is_measured |= subtrees_[index].is_measured && subtrees_[index].tap_error == 0;
-      parent.is_confirmed_before_taps |= subtrees_[index].is_confirmed_before_taps && !is_behind_tap(index);
+      parent.is_measured |= subtrees_[index].tap_error == 0 && subtrees_[index].is_measured;
+      parent.is_confirmed_before_taps |= !is_behind_tap(index) && subtrees_[index].is_confirmed_before_taps;
+    }
+  }
+
+  void sum_flow_evidence() {
+    for (std::size_t index = subtrees_.size(); index-- > 0;) {
+      if (nodes_[index].parent == kNoIndex) continue;
+      Subtree& parent = subtrees_[nodes_[index].parent];
       parent.has_neighbor |= subtrees_[index].has_neighbor;
       parent.has_tie |= subtrees_[index].has_tie;
       parent.rejected_power += subtrees_[index].rejected_power;
@@ -191,7 +214,7 @@ class AlternativeFinder {
   }
 
   // Whether the branch to the parent of `vertex` has a tap changer.
-  [[nodiscard]] bool is_behind_tap(std::size_t vertex) const { return tree_.vertices[vertex].branch->tap_step != 0; }
+  [[nodiscard]] bool is_behind_tap(std::size_t vertex) const { return nodes_[vertex].has_tap_changer; }
 
   // Returns the root above `vertex` if only readings beyond a tap changer confirm both, and else kNoIndex.
   [[nodiscard]] Index find_unconfirmed_root(Index vertex) const {
@@ -208,6 +231,7 @@ class AlternativeFinder {
     if (top == kNoIndex) top = voltage.vertex;
     while (tree_.vertices[top].parent != kNoIndex && !subtrees_[tree_.vertices[top].parent].is_confirmed)
       top = tree_.vertices[top].parent;
+    has_shift_ = true;
     subtrees_[top].voltage_error = std::max(subtrees_[top].voltage_error, voltage.error);
     // A joint with a larger drop does not last, so many such snapshots show a fault. The error bars still cover it.
     if (tree_.vertices[voltage.vertex].is_owned && voltage.error < kLargestModelError)
@@ -236,8 +260,10 @@ class AlternativeFinder {
     if (subtree.has_tie || kArbitraryLoadRatio * subtree.unmeasured_power > flow.error)
       result_.unproven_sensor_ids.push_back(flow.sensor_id);
     // The other side judges a flow at a border. The calibration has seen that the meters are not frozen.
-    if (!subtree.has_neighbor && (tree_.vertices[vertex.parent].is_owned || has_loaded_open_branch_) && !flow.is_listed)
-      result_.current_shifts[flow.vertex] = std::max(result_.current_shifts[flow.vertex], flow.error);
+    if (subtree.has_neighbor || !(tree_.vertices[vertex.parent].is_owned || has_loaded_open_branch_) || flow.is_listed)
+      return;
+    has_shift_ = true;
+    result_.current_shifts[flow.vertex] = std::max(result_.current_shifts[flow.vertex], flow.error);
   }
 
   // The branches beyond a flow share its error in proportion to their currents.
@@ -248,9 +274,12 @@ class AlternativeFinder {
       voltage_shift = subtrees_[index].voltage_error;
       if (vertex.parent == kNoIndex) continue;
       double& current_shift = result_.current_shifts[index];
-      const double share = std::fmin(subtrees_[index].current / subtrees_[vertex.parent].current, 1);
-      current_shift = std::max(current_shift, share * result_.current_shifts[vertex.parent]);
-      voltage_shift += result_.voltage_shifts[vertex.parent] + (compute_magnitude(vertex.impedance) * current_shift);
+      if (result_.current_shifts[vertex.parent] > 0) {
+        const double share = std::fmin(subtrees_[index].current / subtrees_[vertex.parent].current, 1);
+        current_shift = std::max(current_shift, share * result_.current_shifts[vertex.parent]);
+      }
+      voltage_shift += result_.voltage_shifts[vertex.parent] +
+                       (current_shift > 0 ? compute_magnitude(vertex.impedance) * current_shift : 0);
       const double root_error = subtrees_[vertex.root].voltage_error;
       if (root_error > 0 && subtrees_[index].is_confirmed && find_unconfirmed_root(vertex.parent) != kNoIndex)
         voltage_shift = std::max(voltage_shift - root_error, 0.0);
@@ -277,8 +306,10 @@ class AlternativeFinder {
   }
 
   const FeederTree& tree_;
+  std::span<const TableNode> nodes_;  // a smaller copy of the tree's vertices
   bool has_loaded_open_branch_;
-  std::vector<Subtree> subtrees_;  // by vertex
+  bool has_shift_ = false;           // of a voltage or a flow
+  ScratchVector<Subtree> subtrees_;  // by vertex
   std::vector<Rejection> voltages_;
   std::vector<Rejection> flows_;
   std::vector<Index> taps_;                       // the vertices that have a tap_error

@@ -13,15 +13,15 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
   int rejected_flow_count = 0;
   Index border_count = 0;
   for (const ZoneSolution& zone : zones) {
-    for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-      if (source.kind != RowKind::kVoltage && source.kind < RowKind::kInjection && !source.is_faulty) {
-        ++flow_count;
-        rejected_flow_count += static_cast<int>(verdict->is_rejected);
-      } else if (source.kind == RowKind::kBoundary) {
-        border_count =
-            std::max(border_count, zone.variables[zone.circuit->branch_variables[source.branch]].contradiction_count);
-      }
-      ++verdict;
+    const Circuit& circuit = *zone.circuit;
+    for (const Index row : circuit.get_row_indices(RowKind::kPower, RowKind::kCurrentMagnitude)) {
+      if (circuit.rows[row].is_faulty) continue;
+      ++flow_count;
+      rejected_flow_count += static_cast<int>(zone.verdicts[row].is_rejected);
+    }
+    for (const Index row : circuit.get_row_indices(RowKind::kBoundary)) {
+      border_count = std::max(border_count,
+                              zone.variables[circuit.branch_variables[circuit.rows[row].branch]].contradiction_count);
     }
   }
   return is_cluster(rejected_flow_count, flow_count, fault_probability) ||
@@ -31,6 +31,12 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
 // A majority of rejected voltages beyond one branch has one cause, such as a bad joint. The table can name that and
 // widen the error bars, but the values then contradict all of these sensors.
 bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> zones, double fault_probability) {
+  int rejected_count = 0;
+  for (const ZoneSolution& zone : zones) {
+    for (const Index row : zone.circuit->get_row_indices(RowKind::kVoltage))
+      rejected_count += static_cast<int>(zone.verdicts[row].is_rejected);
+  }
+  if (rejected_count < 2) return false;
   std::vector<int> majorities(tree.vertices.size());
   for (const ZoneSolution& zone : zones) {
     for (std::size_t index = 0; const RowSource& source : zone.circuit->rows) {
@@ -51,9 +57,10 @@ bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> 
 
 // A tap absorbs an error of any size, but no position explains one beyond its range.
 bool has_impossible_tap(const ZoneSolution& zone) {
-  for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-    const Verdict& verdict = *next++;
-    if (source.tap_step == 0 || !(verdict.error_variance > 0)) continue;
+  for (const Index row : zone.circuit->tap_rows) {
+    const RowSource& source = zone.circuit->rows[row];
+    const Verdict& verdict = zone.verdicts[row];
+    if (!(verdict.error_variance > 0)) continue;
     const double range =
         source.tap_range * compute_squared_magnitude(zone.variables[zone.circuit->bus_variables[source.bus]].value);
     if (std::abs(verdict.error[0]) > range + (kVisibleSigmaCount * std::sqrt(verdict.error_variance))) return true;
@@ -63,10 +70,10 @@ bool has_impossible_tap(const ZoneSolution& zone) {
 
 // Priors widen until they explain any flow. One that no equipment carries needs other rows that show an overload.
 bool has_unconfirmed_extreme_flow(const ZoneSolution& zone) {
-  for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
+  for (const Index index : zone.circuit->get_row_indices(RowKind::kPower, RowKind::kCurrentMagnitude)) {
     const Row& row = zone.rows[index];
     const Verdict& verdict = zone.verdicts[index];
-    if (!row.is_flow() || !verdict.is_used || zone.circuit->rows[index].branch == kNoIndex) continue;
+    if (!verdict.is_used || zone.circuit->rows[index].branch == kNoIndex) continue;
     const double flow = compute_magnitude(to_complex(row.value));
     if (flow < kHighestLoading * row.capacity) continue;
     const double doubt = compute_magnitude({verdict.error[0], verdict.error[1]}) +
@@ -79,9 +86,9 @@ bool has_unconfirmed_extreme_flow(const ZoneSolution& zone) {
 // Returns the number of shunts whose estimated power does not fit the status of their verdict.
 int count_undecided_shunts(const ZoneSolution& zone) {
   int count = 0;
-  for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-    const Verdict& verdict = *next++;
-    if (source.appliance_kind != grid::ApplianceKind::kShunt) continue;
+  for (const Index row : zone.circuit->shunt_rows) {
+    const RowSource& source = zone.circuit->rows[row];
+    const Verdict& verdict = zone.verdicts[row];
     const Complex change = source.specified_power *
                            compute_squared_magnitude(zone.variables[zone.circuit->bus_variables[source.bus]].value);
     const double share = (Complex(verdict.estimate[0], verdict.estimate[1]) / change).real();

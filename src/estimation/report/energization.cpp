@@ -152,7 +152,7 @@ std::vector<std::optional<Suspicion>> check_energization(const FeederModel& mode
   const FeederTree& tree = model.tree;
   Sections sections;
   for (const ZoneSolution& zone : zones) {
-    if (!std::ranges::all_of(zone.plan->buses, &grid::PlanBus::is_energized)) add_readings(tree, zone, sections);
+    if (std::ranges::count(zone.circuit->bus_variables, kNoIndex) > 0) add_readings(tree, zone, sections);
   }
   if (sections.empty() && loaded_open_branch_ids.empty()) return std::vector<std::optional<Suspicion>>(zones.size());
   std::optional<Suspicion> suspicion = judge_open_branches(tree, zones, sections, loaded_open_branch_ids);

@@ -38,9 +38,8 @@ bool shows_high_power(const RowSource& source, const Row& row, const Verdict& ve
 
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
                     double fault_rate, const std::vector<bool>& is_needed, std::span<InjectionSum> sums) {
-  for (std::size_t index = 0; index < zone.rows.size(); ++index) {
+  for (const Index index : zone.circuit->get_row_indices(RowKind::kInjection)) {
     const RowSource& source = zone.circuit->rows[index];
-    if (source.kind != RowKind::kInjection) continue;
     const Index vertex = tree.bus_vertices[zone.zone][source.bus];
     if (!is_needed[vertex]) continue;
     const Row& row = zone.rows[index];
@@ -91,8 +90,8 @@ std::vector<std::pair<ZoneSolution*, Index>> list_loaded_branches(const FeederTr
       if (index == kNoIndex || current == kNoIndex) continue;
       const FeederTree::Vertex& vertex = tree.vertices[index];
       // Both feeders that hold a branch must round its current alike.
-      if (compute_magnitude(zone.variables[current].value) < kHighLoading * vertex.capacity || vertex.is_in_loop ||
-          !tree.vertices[vertex.parent].is_owned)
+      if (compute_squared_magnitude(zone.variables[current].value) < square(kHighLoading * vertex.capacity) ||
+          vertex.is_in_loop || !tree.vertices[vertex.parent].is_owned)
         continue;
       loaded_branches.emplace_back(&zone, branch - 1);
     }

@@ -184,8 +184,9 @@ std::vector<Overload> find_overloads(const FeederTree& tree, std::span<ZoneSolut
   std::vector<Overload> overloads;
   for (std::size_t child = 0; child < solutions.size(); ++child) {
     ZoneSolution& zone = solutions[child];
-    for (const RowSource& source : zone.circuit->rows) {
-      if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
+    for (const Index row : zone.circuit->get_row_indices(RowKind::kDrop)) {
+      const RowSource& source = zone.circuit->rows[row];
+      if (source.branch == kNoIndex) continue;
       VariableSolution& current = zone.variables[zone.circuit->branch_variables[source.branch]];
       if (compute_squared_magnitude(current.value) < square(kHighLoading * source.capacity)) continue;
       const grid::PlanBranch& branch = zone.plan->branches[source.branch];

@@ -58,14 +58,17 @@ std::optional<RejectedState> judge_shunt(const ZoneSolution& zone, const RowSour
 std::vector<RejectedState> find_rejected_states(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                                 const ZoneSolution& zone) {
   std::vector<RejectedState> states;
-  for (std::size_t index = 0; const Verdict& verdict : zone.verdicts) {
-    const RowSource& source = zone.circuit->rows[index++];
-    // Of the two zones that hold a transformer, the owner of its to end reports it.
-    if (!verdict.is_rejected || source.bus >= zone.plan->owned_bus_count) continue;
-    std::optional<RejectedState> state;
-    if (source.kind == RowKind::kDrop) state = judge_tap(tree, zones, zone, source, verdict);
-    if (source.appliance_kind == grid::ApplianceKind::kShunt) state = judge_shunt(zone, source, verdict);
-    if (state) states.push_back(*state);
+  for (const std::vector<Index>* rows : {&zone.circuit->shunt_rows, &zone.circuit->tap_rows}) {
+    for (const Index row : *rows) {
+      const RowSource& source = zone.circuit->rows[row];
+      const Verdict& verdict = zone.verdicts[row];
+      // Of the two zones that hold a transformer, the owner of its to end reports it.
+      if (!verdict.is_rejected || source.bus >= zone.plan->owned_bus_count) continue;
+      const std::optional<RejectedState> state = source.kind == RowKind::kDrop
+                                                     ? judge_tap(tree, zones, zone, source, verdict)
+                                                     : judge_shunt(zone, source, verdict);
+      if (state) states.push_back(*state);
+    }
   }
   return states;
 }

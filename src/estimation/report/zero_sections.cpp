@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "estimation/rows/feeder_model.h"
 #include "grid/sensor_location.h"
 
 namespace gridse::estimation {
@@ -39,6 +40,42 @@ void count_appliances(const grid::ZonePlan& plan, std::span<const Index> bus_ver
       sections[vertex].load_count += appliance.kind == grid::ApplianceKind::kLoad ? 1 : 0;
     }
   }
+}
+
+// A stopped section has a zero flow or two other zeros, and no voltage or meter that is not zero.
+bool may_have_stopped_section(const FeederModel& model, std::span<const grid::Reading> readings) {
+  // The vertex of each zero, twice for a flow.
+  std::vector<Index> zero_vertices;
+  const grid::Reading* reading = readings.data();
+  for (Index zone = 0; const grid::ZonePlan& plan : model.plan->zones) {
+    for (const grid::PlanSensor& sensor : plan.sensors) {
+      if (reading->is_measured() && is_zero_reading(sensor, *reading))
+        zero_vertices.insert(zero_vertices.end(), is_flow(sensor) ? 2 : 1,
+                             find_sensor_vertex(model.tree, zone, plan, sensor));
+      ++reading;
+    }
+    ++zone;
+  }
+  if (zero_vertices.size() < 2) return false;
+  std::vector<std::uint8_t> has_supply(model.tree.vertices.size());
+  for (Index zone = 0; const Circuit& circuit : model.circuits) {
+    const auto zone_readings = model.select_readings(readings, zone);
+    for (const Index index : circuit.get_row_indices(RowKind::kVoltage, RowKind::kInjection)) {
+      const RowSource& row = circuit.rows[index];
+      if (row.sensor == kNoIndex || row.is_faulty || (row.kind != RowKind::kVoltage && !row.is_load_or_generator()))
+        continue;
+      if (zone_readings[row.sensor].is_measured() &&
+          !is_zero_reading(model.plan->zones[zone].sensors[row.sensor], zone_readings[row.sensor]))
+        has_supply[model.tree.bus_vertices[zone][row.bus]] = 1;
+    }
+    ++zone;
+  }
+  for (std::size_t vertex = has_supply.size(); vertex-- > 0;) {
+    if (const Index parent = model.tree.vertices[vertex].parent; parent != kNoIndex)
+      has_supply[parent] |= has_supply[vertex];
+  }
+  return std::ranges::count_if(zero_vertices,
+                               [&](Index vertex) { return vertex != kNoIndex && has_supply[vertex] == 0; }) > 1;
 }
 
 }  // namespace
@@ -117,10 +154,11 @@ std::vector<Index> find_stopped_sections(const FeederTree& tree, std::span<const
   return first_vertices;
 }
 
-void list_zero_sensors(const FeederTree& tree, const grid::FeederPlan& plan, std::span<const grid::Reading> readings,
-                       std::span<ZoneResult> zones) {
+void list_zero_sensors(const FeederModel& model, std::span<const grid::Reading> readings, std::span<ZoneResult> zones) {
+  if (!may_have_stopped_section(model, readings)) return;
+  const FeederTree& tree = model.tree;
   std::vector<std::array<Index, 3>> zeros;
-  const auto sections = sum_section_readings(tree, plan, readings, [&](Index zone, Index sensor, Index vertex) {
+  const auto sections = sum_section_readings(tree, *model.plan, readings, [&](Index zone, Index sensor, Index vertex) {
     zeros.push_back({zone, sensor, vertex});
     return true;
   });

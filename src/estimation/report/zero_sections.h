@@ -11,6 +11,8 @@
 
 namespace gridse::estimation {
 
+struct FeederModel;
+
 // Returns the vertex that is without supply if the sensor reads 0, or kNoIndex. `plan` is that of the index `zone`.
 Index find_sensor_vertex(const FeederTree& tree, Index zone, const grid::ZonePlan& plan,
                          const grid::PlanSensor& sensor);
@@ -51,7 +53,6 @@ std::vector<SectionReadings> sum_section_readings(const FeederTree& tree, const 
 std::vector<Index> find_stopped_sections(const FeederTree& tree, std::span<const SectionReadings> sections);
 
 // Sets ZoneResult::zero_sensors.
-void list_zero_sensors(const FeederTree& tree, const grid::FeederPlan& plan, std::span<const grid::Reading> readings,
-                       std::span<ZoneResult> zones);
+void list_zero_sensors(const FeederModel& model, std::span<const grid::Reading> readings, std::span<ZoneResult> zones);
 
 }  // namespace gridse::estimation

@@ -38,8 +38,8 @@ BusEstimate classify_bus(const VariableSolution& bus, bool is_plain, bool is_idl
 }
 
 // Returns by bus the relative change of the voltage, to first order.
-std::vector<Complex> round_buses(std::span<BusEstimate> buses) {
-  std::vector<Complex> changes(buses.size());
+ScratchVector<Complex> round_buses(std::span<BusEstimate> buses) {
+  ScratchVector<Complex> changes(buses.size());
   for (std::size_t index = 0; index < buses.size(); ++index) {
     const BusEstimate exact = std::exchange(buses[index], round_bus_estimate(buses[index]));
     if (exact.u_pu > 0)
@@ -61,10 +61,11 @@ std::array<Term, 3> get_uncalibrated_terms(const ZoneSolution& solution, const R
 
 // The corrections refer to the published voltages, so a large admittance does not amplify their rounding.
 void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResult& result) {
-  const auto changes = rounds_values ? round_buses(result.buses) : std::vector<Complex>(result.buses.size());
+  const auto changes = rounds_values ? round_buses(result.buses) : ScratchVector<Complex>(result.buses.size());
   result.branch_errors.resize(solution.plan->branches.size());
-  for (const RowSource& source : solution.circuit->rows) {
-    if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
+  for (const Index index : solution.circuit->get_row_indices(RowKind::kDrop)) {
+    const RowSource& source = solution.circuit->rows[index];
+    if (source.branch == kNoIndex) continue;
     const std::array<Term, 3> terms = get_uncalibrated_terms(solution, source);
     const auto has_value = [&](const Term& term) {
       return result.buses[solution.circuit->variable_buses[term.variable]].status != BusStatus::kUnobservable;
@@ -95,9 +96,8 @@ void report_ratio_errors(const grid::ZonePlan& plan, ZoneResult& result) {
 // The other appliances of a shunt's bus share what it leaves of the injection, so its power must be the estimated one.
 void report_shunts(const ZoneSolution& solution, ZoneResult& result) {
   const std::vector<grid::PlanAppliance>& appliances = solution.plan->appliances;
-  for (std::size_t row = 0; row < solution.verdicts.size(); ++row) {
+  for (const Index row : solution.circuit->shunt_rows) {
     const RowSource& source = solution.circuit->rows[row];
-    if (source.appliance_kind != grid::ApplianceKind::kShunt) continue;
     const Verdict& verdict = solution.verdicts[row];
     const Index index = source.appliance;
     if (appliances[index].has_wrong_status != verdict.is_rejected) result.wrong_status_shunts.push_back(index);
@@ -157,22 +157,24 @@ void report_rejection(const RowSource& source, const grid::Reading& reading, con
 // better readings make it redundant, and 1 where nothing else determines the zone.
 void report_readings(const ZoneSolution& solution, ZoneResult& result) {
   std::array<double, grid::kOriginNames.size()> leverages{};
-  for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
+  double cost = 0;
+  double redundancy = 0;
+  for (const Index index : solution.circuit->get_row_indices(RowKind::kVoltage, RowKind::kInjection)) {
     const RowSource& source = solution.circuit->rows[index];
     if (source.sensor == kNoIndex) continue;
     const Verdict& verdict = solution.verdicts[index];
     const grid::Reading& reading = solution.readings[source.sensor];
     if (verdict.is_rejected) report_rejection(source, reading, verdict, result);
     if (!verdict.is_used) continue;
-    result.cost += verdict.cost;
-    result.degrees_of_freedom += verdict.redundancy;
+    cost += verdict.cost;
+    redundancy += verdict.redundancy;
     leverages[static_cast<std::size_t>(reading.origin)] +=
-        std::fmax(0, (reading.is_usable(0) && reading.is_usable(1) ? 2.0 : 1.0) - verdict.redundancy);
+        std::max(0.0, (reading.is_usable(0) && reading.is_usable(1) ? 2.0 : 1.0) - verdict.redundancy);
     if (verdict.redundancy < kUncheckedRedundancy) result.unchecked_sensors.push_back(source.sensor);
   }
   std::ranges::sort(result.unchecked_sensors);
-  result.cost = limit_statistic(result.cost);
-  result.degrees_of_freedom = limit_statistic(result.degrees_of_freedom);
+  result.cost = limit_statistic(cost);
+  result.degrees_of_freedom = limit_statistic(redundancy);
   const auto get_share = [&](grid::Origin origin) {
     return std::fmax(0, leverages[static_cast<std::size_t>(origin)] / (leverages[0] + leverages[1] + leverages[2]));
   };
@@ -223,8 +225,10 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
     }
   }
   // Plain and converged estimates are references for other solvers, and no cluster stores them.
-  report_branches(solution, /*rounds_values=*/!settings.is_plain && !settings.is_repetition, result);
-  report_ratio_errors(plan, result);
+  const bool rounds_values = !settings.is_plain && !settings.is_repetition;
+  // The baseline instruction set cannot round to an integer.
+  run_vectorized<4>([&]<std::size_t>() { report_branches(solution, rounds_values, result); });
+  if (solution.circuit->has_branch_corrections) report_ratio_errors(plan, result);
   report_shunts(solution, result);
   if (plan.couplings) report_conductors(solution, result);
   report_readings(solution, result);
@@ -244,12 +248,12 @@ ZoneResult build_diverged_result(const grid::ZonePlan& plan) {
 }
 
 void add_evidence(const ZoneSolution& solution, const PassSettings& settings, bool is_suspect, Evidence& evidence) {
-  std::array<std::array<double, 3>, grid::kToleranceCount> sums{};
-  const auto add_score = [&](grid::Tolerance tolerance, const Score& score) {
-    auto& [observed, expected, information] = sums[static_cast<std::size_t>(tolerance)];
-    observed += score.observed;
-    expected += score.expected;
-    information += score.information;
+  // Each of a row's three scores has sums of its own, so that no addition waits for another of the same row.
+  using Sum = Panel<2, 4>;
+  std::array<std::array<Sum, grid::kToleranceCount>, 3> sums{};
+  const auto add_score = [&](std::size_t slot, grid::Tolerance tolerance, const Score& score) {
+    Sum& sum = sums[slot][static_cast<std::size_t>(tolerance)];
+    sum = sum + Sum{{Vector2{score.observed, score.expected}}, {Vector2{score.information, 0}}};
   };
   for (std::size_t index = 0; const Row& row : solution.rows) {
     const RowSource& source = solution.circuit->rows[index];
@@ -257,15 +261,15 @@ void add_evidence(const ZoneSolution& solution, const PassSettings& settings, bo
     // Of the two zones that hold a branch, only the owner of its to bus knows whether it is calibrated.
     if (row.kind == RowKind::kDrop && source.bus >= solution.plan->owned_bus_count) continue;
     for (std::size_t slot = 0; slot < verdict.scores.size(); ++slot) {
-      add_score(row.error_classes[slot], verdict.scores[slot]);
+      add_score(slot, row.error_classes[slot], verdict.scores[slot]);
     }
-    if (row.prior_odds > 0) add_score(row.fault_class, score_fault(row, verdict));
+    if (row.prior_odds > 0) add_score(2, row.fault_class, score_fault(row, verdict));
   }
-  for (std::size_t index = 0; const auto& [observed, expected, information] : sums) {
+  for (std::size_t index = 0; index < grid::kToleranceCount; ++index) {
+    const Sum sum = sums[0][index] + sums[1][index] + sums[2][index];
     const bool is_below_start = settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value;
-    evidence.add_zone(static_cast<grid::Tolerance>(index), observed, expected, information,
+    evidence.add_zone(static_cast<grid::Tolerance>(index), sum.low.lanes[0], sum.low.lanes[1], sum.high.lanes[0],
                       is_suspect && !is_below_start);
-    ++index;
   }
 }
 

@@ -79,13 +79,21 @@ class CircuitBuilder {
     // Loops over rows of equal kinds have predictable branches.
     std::ranges::stable_sort(circuit_.rows, {},
                              [](const RowSource& row) { return std::pair(row.kind, row.sensor == kNoIndex); });
-    for (Index index = 0; index < circuit_.rows.size(); ++index) {
-      if (circuit_.rows[index].kind == RowKind::kDrop && circuit_.rows[index].branch == kNoIndex)
-        circuit_.terminal_drops.push_back(index);
-    }
+    index_rows();
+    circuit_.has_branch_corrections = std::ranges::any_of(
+        plan_.branches, [](const grid::PlanBranch& branch) { return branch.correction.has_value(); });
   }
 
  private:
+  void index_rows() {
+    for (Index index = 0; const RowSource& row : circuit_.rows) {
+      if (row.kind == RowKind::kDrop && row.branch == kNoIndex) circuit_.terminal_drops.push_back(index);
+      if (row.appliance_kind == ApplianceKind::kShunt) circuit_.shunt_rows.push_back(index);
+      if (row.tap_step != 0) circuit_.tap_rows.push_back(index);
+      std::ranges::fill(std::span(circuit_.first_rows).subspan(static_cast<std::size_t>(row.kind) + 1), ++index);
+    }
+  }
+
   [[nodiscard]] ConductorTerms get_converter() const { return {plan_, circuit_}; }
   [[nodiscard]] bool is_neutral(Index bus) const {
     return couplings_ != nullptr && couplings_->conductors[bus].is_neutral;

@@ -2,6 +2,7 @@
 
 // The variables and rows of one zone. No reading changes them.
 
+#include <ranges>
 #include <vector>
 
 #include "estimation/rows/row.h"
@@ -49,10 +50,22 @@ struct Circuit {
   // `capacities` is by branch.
   Circuit(const grid::ZonePlan& plan, std::span<const float> capacities);
 
+  // Returns the indices of the rows with the kinds from `first` to `last`.
+  [[nodiscard]] auto get_row_indices(RowKind first, RowKind last) const {
+    return std::views::iota(first_rows[static_cast<std::size_t>(first)],
+                            first_rows[static_cast<std::size_t>(last) + 1]);
+  }
+  [[nodiscard]] auto get_row_indices(RowKind kind) const { return get_row_indices(kind, kind); }
+
   std::vector<Variable> variables;
   std::vector<Term> terms;
   std::vector<RowSource> rows;        // ordered by kind
   std::vector<Index> terminal_drops;  // the rows that define the voltages of the terminals
+  // By kind, and then the number of rows.
+  std::array<Index, static_cast<std::size_t>(RowKind::kUnbalance) + 2> first_rows{};
+  std::vector<Index> shunt_rows;
+  std::vector<Index> tap_rows;  // the drops of the tap changers
+  bool has_branch_corrections = false;
   Index fragment_count = 0;
   Index appliance_count = 0;  // of the rows of loads and generators
   // The last two terms are those of the load factors that a snapshot may add (rows/load_prior.h).

@@ -86,8 +86,9 @@ struct FeederModel {
   void queue_elements() const {
     prefetch_arrays(Prefetch::kQueued, table_layout->nodes, table_layout->variables);
     for (std::size_t zone = 0; const Circuit& circuit : circuits) {
-      prefetch_arrays(Prefetch::kQueued, table_layout->branch_nodes[zone++], circuit.bus_variables,
-                      circuit.branch_variables);
+      prefetch_arrays(Prefetch::kQueued, table_layout->branch_nodes[zone], circuit.bus_variables,
+                      circuit.branch_variables, circuit.tap_rows);
+      ++zone;
     }
   }
 
