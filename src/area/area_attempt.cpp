@@ -202,6 +202,8 @@ std::optional<Draft> AreaAttempt::collect_results(const Solution& solution, bool
     sums.Resize(std::max(sums.size(), report.evidence_size()), 0);
     std::ranges::transform(sums, report.evidence(), sums.begin(), std::plus());
   }
+  // The next snapshot reads it.
+  round.host.blobs.cache_blob(draft.blobs.front().content());
   Envelope copy;
   copy.set_manifest_copy(draft.blobs.front().content());
   broadcast_message(round.host.environment, round.host.list_area_gateways(round.range.first), copy);
@@ -241,7 +243,7 @@ bool AreaAttempt::add_streams(Manifest& manifest) const {
     return false;
   }
   const bool is_shedding = round.host.view.get_load_shedding().shed_fraction() > 0;
-  round.host.streams.add_absent_streams(round.host.previous.get_manifest(), round.topology, frameless_streams,
+  round.host.streams.add_absent_streams(inputs_.previous_absences, round.topology, frameless_streams,
                                         is_shedding ? missing_streams : frameless_streams, manifest);
   const Directory& directory = *round.topology.directory;
   for (const Index stream : missing_streams) {

@@ -18,6 +18,8 @@ struct AreaInputs {
   std::shared_ptr<const Layout> layout;
   FactorSlots slots;
   AdmittedFeeders admitted;
+  // The area's part of the previous manifest.
+  Manifest previous_absences;
   StreamSet silent_streams;
   // After the input cutoff, a majority of the registries of each absent frame has answered.
   bool has_registry_quorum = false;

@@ -1,5 +1,6 @@
 #include "area/area_round.h"
 
+#include "area/child_link.h"
 #include "blob_store/store_selection.h"
 #include "cluster/frame_registry.h"
 
@@ -68,16 +69,13 @@ bool AreaRound::lacks_pass(const FeederLayout& feeder) const {
 }
 
 bool AreaRound::is_pass_due(const FeederLayout& feeder) const {
-  return has_passed_input_cutoff_ || is_substitute() || std::ranges::all_of(feeder.streams(), [this](Index stream) {
-           return inputs_.slots.has_frame(stream) || inputs_.silent_streams.contains(stream);
-         });
+  return has_passed_input_cutoff_ || is_speculating_ || is_substitute() ||
+         std::ranges::none_of(feeder.streams(), std::bind_front(&AreaRound::is_awaited, this));
 }
 
 void AreaRound::report_load() {
   const std::list<AreaAttempt>& attempts = list_running_attempts();
-  const auto awaits_pass = [this](const FeederLayout* feeder) {
-    return (is_speculating_ || is_pass_due(*feeder)) && lacks_pass(*feeder);
-  };
+  const auto awaits_pass = [this](const FeederLayout* feeder) { return is_pass_due(*feeder) && lacks_pass(*feeder); };
   LoadMeter::Awaited awaited = LoadMeter::Awaited::kNothing;
   if (attempts.empty() && std::ranges::any_of(admitted_feeders_, awaits_pass)) {
     awaited = LoadMeter::Awaited::kPasses;
@@ -102,6 +100,11 @@ bool AreaRound::adopt_topology() {
   if (inputs_.layout) {
     inputs_.slots.set_topology(*inputs_.layout, topology.tolerances.version());
     round_.host.streams.record_topology(topology);
+    streams_.clear();
+    for (const FeederLayout& feeder : inputs_.layout->feeders()) {
+      streams_.insert(streams_.end(), feeder.streams().begin(), feeder.streams().end());
+    }
+    std::ranges::sort(streams_);
   }
   return inputs_.layout != nullptr;
 }
@@ -120,7 +123,7 @@ void AreaRound::advance_selection() {
   if (attempts_.empty() ? are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms())
                         : check_next_attempt_due()) {
     start_attempt();
-  } else if (attempts_.empty() && speculative_attempts_.empty()) {
+  } else if (attempts_.empty()) {
     advance_speculation();
   }
 }
@@ -143,13 +146,19 @@ bool AreaRound::check_next_attempt_due() {
 void AreaRound::update_expectations() {
   HostContext& host = round_.host;
   const LoadShedding& shedding = host.view.get_area_shedding(round_.range.first);
+  if (const Manifest& previous = host.previous.get_manifest();
+      !shedding_ || inputs_.previous_absences.snapshot_id() != previous.snapshot_id()) {
+    inputs_.previous_absences = select_absent_streams(previous, *round_.topology.directory, streams_);
+  }
   StreamSet silent_streams =
-      host.streams.find_silent_streams(host.previous.get_manifest(), round_.topology, round_.snapshot_id);
-  if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() && inputs_.silent_streams == silent_streams) {
+      host.streams.find_silent_streams(inputs_.previous_absences, round_.topology, round_.snapshot_id);
+  std::erase_if(silent_streams, [this](Index stream) { return !std::ranges::binary_search(streams_, stream); });
+  const bool has_same_feeders = shedding_ && shedding_->shed_fraction() == shedding.shed_fraction();
+  if (has_same_feeders && inputs_.silent_streams == silent_streams) {
     return;
   }
   shedding_ = shedding;
-  inputs_.silent_streams = std::move(silent_streams);
+  const StreamSet earlier_streams = std::exchange(inputs_.silent_streams, std::move(silent_streams));
   inputs_.admitted = select_admitted_feeders(shedding.shed_fraction(), round_.snapshot_id, *inputs_.layout);
   admitted_feeders_.clear();
   unsettled_index_ = 0;
@@ -158,9 +167,10 @@ void AreaRound::update_expectations() {
       admitted_feeders_.push_back(&feeder);
     }
   }
-  const auto needs_request = [this](const FeederLayout& feeder) {
-    return is_substitute() || feeder.streams().empty() || std::ranges::any_of(feeder.streams(), [this](Index stream) {
-             return inputs_.silent_streams.contains(stream);
+  const auto needs_request = [&](const FeederLayout& feeder) {
+    return (!has_same_feeders && (is_substitute() || feeder.streams().empty())) ||
+           std::ranges::any_of(feeder.streams(), [&](Index stream) {
+             return inputs_.silent_streams.contains(stream) && !(has_same_feeders && earlier_streams.contains(stream));
            });
   };
   // The slices of the frames that have just been announced are still in flight.
@@ -187,7 +197,7 @@ void AreaRound::send_due_requests() {
     std::ranges::for_each(list_running_attempts(), &AreaAttempt::resend_corrections);
     request_factors(is_due);
     query_registries();
-    round_.resend_time_ms = round_.host.get_time_ms() + round_.get_resend_interval().count();
+    round_.resend_time_ms = round_.host.get_time_ms() + round_.get_response_timeout().count();
   }
   inputs_.has_registry_quorum = has_passed_input_cutoff_ && unconfirmed_areas_.empty();
 }
@@ -318,40 +328,66 @@ void AreaRound::start_attempt() {
   }
 }
 
-// A frame or a switch that arrives later wastes a downward pass and its shards, and an overloaded cluster has no time
-// for that. An overloaded area among several speculates all the same, because the ranges above cannot without it.
-bool AreaRound::check_speculation_due() {
-  const std::int64_t margin_ms = (round_.get_resend_interval() / 2).count();
-  if (round_.host.view.get_load_shedding().is_overloaded() ||
-      !round_.check_time_reached(std::max(round_.snapshot_id + round_.host.cluster.cutoffs.get_freeze_cutoff().count(),
-                                          last_frame_time_ms_ + margin_ms))) {
-    return false;
-  }
+Duration AreaRound::estimate_peak_delay() const {
+  // After this host's start, the other streams of the area are the only evidence.
+  const Duration default_delay = last_frame_time_ms_ > 0 ? Duration(last_frame_time_ms_ - round_.snapshot_id)
+                                                         : round_.host.cluster.cutoffs.get_freeze_cutoff();
   Duration peak_delay{0};
   for (const FeederLayout* feeder : admitted_feeders_) {
     for (const Index stream : feeder->streams()) {
-      if (!inputs_.slots.has_frame(stream) && !inputs_.silent_streams.contains(stream)) {
-        peak_delay = std::max(peak_delay, round_.host.streams.get_peak_delay(round_.topology, stream));
+      if (is_awaited(stream)) {
+        peak_delay =
+            std::max(peak_delay, round_.host.streams.find_peak_delay(round_.topology, stream).value_or(default_delay));
       }
     }
   }
-  return round_.check_time_reached(round_.snapshot_id + (peak_delay * 3 / 2).count() + margin_ms);
+  return peak_delay;
 }
 
+// A frame or a switch that arrives later wastes a downward pass and its shards. So only a deep or slow tree starts
+// before the freeze cutoff.
+bool AreaRound::check_speculation_due() {
+  const Cutoffs& configured = round_.host.cluster.cutoffs;
+  const Duration lead = std::max(configured.inputs - configured.get_freeze_cutoff(),
+                                 count_levels({0, round_.get_area_count()}) * round_.get_resend_interval());
+  const std::int64_t margin_ms = (round_.get_resend_interval() / 2).count();
+  return round_.check_time_reached(std::max(round_.snapshot_id + (round_.host.get_cutoffs().inputs - lead).count(),
+                                            last_frame_time_ms_ + margin_ms)) &&
+         round_.check_time_reached(round_.snapshot_id + (estimate_peak_delay() * 5 / 4).count() + margin_ms);
+}
+
+// A group has many streams, so nearly all groups lack one. They start earlier if a frame is expected at the cutoff.
+bool AreaRound::check_early_passes_due() {
+  const Duration interval = round_.get_resend_interval();
+  const Duration latest_start = round_.host.get_cutoffs().inputs - interval;
+  return round_.get_area_count() > 1 &&
+         round_.check_time_reached(round_.snapshot_id + (latest_start - interval).count()) &&
+         (estimate_peak_delay() >= latest_start ||
+          round_.check_time_reached(round_.snapshot_id + latest_start.count()));
+}
+
+// An overloaded cluster has no time for wasted work. An overloaded area among several speculates all the same, because
+// the ranges above cannot without it.
 void AreaRound::advance_speculation() {
-  if (!is_speculating_) {
-    is_speculating_ = check_speculation_due();
-    if (!is_speculating_) {
-      return;
-    }
-    round_.record_activity(round_.get_resend_interval());
-    request_factors([this](const FeederLayout& feeder) { return !inputs_.slots.select_factor(feeder); });
+  if (round_.host.view.get_load_shedding().is_overloaded() ||
+      (!speculative_attempts_.empty() && !speculative_attempts_.front().lacks_known_frame())) {
+    return;
   }
-  if (has_unfinished_child()) {
+  const bool is_due = check_speculation_due();
+  if (!is_speculating_ && (is_due || check_early_passes_due())) {
+    is_speculating_ = true;
+    round_.record_activity(round_.get_resend_interval());
+    const auto needs_request = [this](const FeederLayout& feeder) {
+      return std::ranges::any_of(feeder.streams(), std::bind_front(&AreaRound::is_awaited, this));
+    };
+    request_factors(needs_request, /*names_sources=*/false);
+  }
+  if (!is_due || has_unfinished_child()) {
     return;
   }
   FactorSelection selection = select_factors();
   if (RangeOffer offer = describe_selection(round_, selection); offer.has_frames() || !round_.is_root()) {
+    speculative_attempts_.clear();
     speculative_attempts_.emplace_back(round_, std::move(offer), inputs_, std::move(selection));
     round_.record_progress();
   }

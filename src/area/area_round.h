@@ -9,6 +9,7 @@
 // it has every announced frame.
 //
 // Once every awaited stream is later than it has recently been, the passes and a speculative attempt run without them.
+// Groups run their passes shortly before the input cutoff in any case, because they would otherwise all start at once.
 
 #include "area/area_attempt.h"
 #include "area/load_meter.h"
@@ -43,6 +44,9 @@ class AreaRound final : public RangeRound {
   std::list<AreaAttempt>& list_running_attempts() { return attempts_.empty() ? speculative_attempts_ : attempts_; }
   // A substitute for the hosts of the area receives no frame notices, and only the factors that it requests.
   [[nodiscard]] bool is_substitute() const;
+  [[nodiscard]] bool is_awaited(Index stream) const {
+    return !inputs_.slots.has_frame(stream) && !inputs_.silent_streams.contains(stream);
+  }
   void update_expectations();
   [[nodiscard]] bool is_pass_due(const FeederLayout& feeder) const;
   [[nodiscard]] bool lacks_pass(const FeederLayout& feeder) const;
@@ -59,11 +63,16 @@ class AreaRound final : public RangeRound {
   bool exclude_unwritable_factors();
   [[nodiscard]] FactorSelection select_factors() const;
   void start_attempt();
+  // The longest recent delay of the awaited streams.
+  [[nodiscard]] Duration estimate_peak_delay() const;
   bool check_speculation_due();
+  bool check_early_passes_due();
   void advance_speculation();
 
   AreaInputs inputs_;
   LoadMeter load_meter_{round_};
+  // Of the area's feeders, ascending.
+  std::vector<Index> streams_;
   std::list<AreaAttempt> attempts_;
   // At most one, and none after the first attempt.
   std::list<AreaAttempt> speculative_attempts_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "area/cutoff_adjustment.h"
 #include "common/input_error.h"
 #include "estimation/factor_codec.h"
 
@@ -142,11 +143,15 @@ bool ChildLink::is_superseded(const Digest& offer_digest) const {
                              }));
 }
 
-// A working host repeats its acceptance twice per resend interval. The work itself takes longer with each level below.
+// A working host repeats its acceptance twice per resend interval. Its work may take one timeout for each level below,
+// or as long as the recent attempts of the root.
 std::int64_t ChildLink::compute_timeout_ms(std::int64_t request_time_ms, std::int64_t acceptance_time_ms) const {
-  const std::int64_t timeout_ms = round_.get_response_timeout().count();
-  return std::min(request_time_ms + (count_levels(range_) * timeout_ms),
-                  std::max(request_time_ms, acceptance_time_ms) + timeout_ms);
+  const Duration timeout = round_.get_response_timeout();
+  const std::optional<CommitEntry>& head = round_.host.view.get_heads().commit;
+  const Duration work_limit =
+      std::max(count_levels(range_) * timeout, head ? compute_reserved_duration(head->record) : Duration(0));
+  return std::min(request_time_ms + work_limit.count(),
+                  std::max(request_time_ms, acceptance_time_ms) + timeout.count());
 }
 
 // A host that has accepted the request recently does not get it again, because its answer may be in flight.

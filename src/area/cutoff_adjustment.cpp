@@ -33,11 +33,13 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
   }
 }
 
+Duration compute_reserved_duration(const CommitRecord& head) {
+  const auto& durations_ms = head.attempt_durations_ms();
+  return durations_ms.empty() ? Duration(0) : add_margin(Duration(std::ranges::min(durations_ms)));
+}
+
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
-  if (head.attempt_durations_ms().empty()) {
-    return configured;
-  }
-  const Duration reserved_duration = add_margin(Duration(std::ranges::min(head.attempt_durations_ms())));
+  const Duration reserved_duration = compute_reserved_duration(head);
   const Duration shift =
       std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
   return {configured.inputs - shift, configured.factors - shift, configured.commit};

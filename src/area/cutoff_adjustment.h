@@ -10,6 +10,9 @@ namespace gridse::protocol {
 // Sets record.attempt_durations_ms from those of `previous`, the record before it.
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record);
 
+// Returns the measured duration of an attempt with a margin, or 0 before the first.
+Duration compute_reserved_duration(const CommitRecord& head);
+
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);
 
 // Otherwise attempts of this duration move `cutoffs` earlier, if they are not at their earliest.

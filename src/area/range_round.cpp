@@ -9,9 +9,7 @@ void RangeRound::add_message(const std::string& sender, const RangeMessage& mess
     add_child_message(sender, message);
   } else if (!request.offer_digest().empty()) {
     PendingRequest& pending = requests_[{message.topology_version(), compute_request_digest(request)}];
-    if (pending.waiting_parents.empty() || !request.is_speculative()) {
-      pending.request = request;
-    }
+    pending.request = request;
     pending.waiting_parents.insert(sender);
   } else {
     report_time_ms_ = 0;
@@ -174,11 +172,11 @@ void RangeRound::send_to_parents(const PendingRequest& pending, RangeMessage mes
   }
 }
 
-// A result that takes only a moment needs no acceptance.
-void RangeRound::accept_request_if_due(const Digest& request_digest, PendingRequest& pending) {
+// A result that takes only a moment needs no acceptance. Only the request for a large offer is hedged at once.
+void RangeRound::accept_request_if_due(const Digest& request_digest, const RangeOffer& offer, PendingRequest& pending) {
   const std::int64_t time_ms = round_.host.get_time_ms();
   if (pending.acceptance_time_ms == 0) {
-    pending.acceptance_time_ms = time_ms + (round_.get_resend_interval() / 30).count();
+    pending.acceptance_time_ms = time_ms + (round_.get_resend_interval() / (round_.is_large(offer) ? 30 : 2)).count();
   }
   if (!pending.request.is_speculative() && round_.check_time_reached(pending.acceptance_time_ms)) {
     RangeMessage message;
@@ -209,8 +207,8 @@ void RangeRound::serve_requests() {
     if (key.first == round_.topology.version && attempt != attempts.end() &&
         (!pending.request.solve_digest().empty() || (*attempt)->has_started_reduction() || !is_superseded(**attempt))) {
       result = (*attempt)->serve_request(pending.request);
-      if (!result && round_.is_large((*attempt)->get_offer())) {
-        accept_request_if_due(key.second, pending);
+      if (!result) {
+        accept_request_if_due(key.second, (*attempt)->get_offer(), pending);
       }
     }
     if (!result) {

@@ -78,7 +78,7 @@ class RangeRound {
   bool is_superseded(const Attempt& attempt);
   void serve_requests();
   void send_to_parents(const PendingRequest& pending, RangeMessage message) const;
-  void accept_request_if_due(const Digest& request_digest, PendingRequest& pending);
+  void accept_request_if_due(const Digest& request_digest, const RangeOffer& offer, PendingRequest& pending);
   void send_report();
 
   TopologyVersion model_version_;

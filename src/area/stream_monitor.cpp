@@ -12,6 +12,18 @@ constexpr int kReportedStreamLimit = 100;
 
 }  // namespace
 
+Manifest select_absent_streams(const Manifest& manifest, const Directory& directory, std::span<const Index> streams) {
+  Manifest selection;
+  selection.set_snapshot_id(manifest.snapshot_id());
+  for (const Manifest::AbsentStream& absent : manifest.absent_streams()) {
+    if (const std::optional<Index> stream = find_stream(directory, absent.name());
+        stream && std::ranges::binary_search(streams, *stream)) {
+      *selection.add_absent_streams() = absent;
+    }
+  }
+  return selection;
+}
+
 void StreamMonitor::Arrivals::record_timely_snapshot(SnapshotId id) {
   if (id > timely_snapshot_id) {
     previous_timely_snapshot_id = std::exchange(timely_snapshot_id, id);

@@ -19,6 +19,9 @@ namespace gridse::protocol {
 // Indices into Directory.stream_names.
 using StreamSet = std::set<Index>;
 
+// Returns the snapshot ID of `manifest` and its entries for the absent ones of `streams`, which is ascending.
+Manifest select_absent_streams(const Manifest& manifest, const Directory& directory, std::span<const Index> streams);
+
 class StreamMonitor {
  public:
   explicit StreamMonitor(const ClusterDescription& cluster) : cluster_(cluster) {}
@@ -28,12 +31,13 @@ class StreamMonitor {
   // Lets the arrivals under this topology's model count under the next model too.
   void record_topology(const PlannedTopology& topology);
 
-  // The longest delay of the stream's recent frames.
-  [[nodiscard]] Duration get_peak_delay(const PlannedTopology& topology, Index stream) const {
-    return get_arrivals(topology, stream).peak_delay;
+  // The longest delay of the stream's recent frames, or std::nullopt if this host has heard of none.
+  [[nodiscard]] std::optional<Duration> find_peak_delay(const PlannedTopology& topology, Index stream) const {
+    const Arrivals arrivals = get_arrivals(topology, stream);
+    return arrivals.snapshot_id > 0 ? std::optional(arrivals.peak_delay) : std::nullopt;
   }
 
-  // In both, `previous` is the manifest of the newest published estimate.
+  // In both, `previous` is the manifest of the newest published estimate, or its select_absent_streams.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const PlannedTopology& topology,
                                               SnapshotId snapshot_id) const;
   // `frameless_streams` are those for which the host knows no frame of the manifest's snapshot. Gateways

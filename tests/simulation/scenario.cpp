@@ -210,7 +210,7 @@ Scenario draw_scenario(Random random) {
 Scenario draw_area_scenario(Random random) {
   Scenario scenario = draw_scenario(random);
   random = random.split_stream().split_stream();
-  scenario.network_shape = {.substation_count = random.draw_choice({3, 6, 10, 18, 24}),
+  scenario.network_shape = {.substation_count = random.draw_choice({3, 6, 10, 18, 24, 40}),
                             .feeders_per_substation = random.draw_choice({1, 1, 2}),
                             .closed_tie_probability = random.draw_choice({0.2, 0.7}),
                             .has_local_streams = random.draw_bernoulli(0.5)};
