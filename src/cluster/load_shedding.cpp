@@ -19,8 +19,10 @@ constexpr double kProbeMarginShare = 0.25;
 // the fraction grows only by kCautiousGrowth.
 constexpr int kRepeatedRecoveryMargin = 2;
 constexpr double kCautiousGrowth = 1.15;
-// The least growth in a slow snapshot, for an area that was busy for at most half of the commit cutoff.
+// The least growth of an idle area in a timely snapshot, and the greatest after its full load has failed. Its admitted
+// feeders may happen to be those of its faster workers.
 constexpr double kIdleAreaGrowth = 1.3;
+constexpr double kCautiousIdleAreaGrowth = 2;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
@@ -38,24 +40,32 @@ bool is_area_busy(const SnapshotLoad& load, const Cutoffs& cutoffs) {
   return get_area_duration(load) > cutoffs.commit / 2;
 }
 
-// An area may take half of the commit cutoff, however slow the tree is.
+// Whether it is one of several, and has not used the half of the commit cutoff that it may take however slow the tree
+// is.
+bool is_area_idle(const SnapshotLoad& load, const Cutoffs& cutoffs) {
+  return load.tree_duration > Duration(0) && !is_area_busy(load, cutoffs);
+}
+
 bool would_full_load_fit(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
+  if (load.is_unfinished || (state.has_tried_recovery() && is_area_idle(load, cutoffs))) {
+    return false;
+  }
   const Duration limit = std::max(cutoffs.commit - load.tree_duration, cutoffs.commit / 2) /
                          (state.has_tried_recovery() ? kRepeatedRecoveryMargin : 1);
-  return !load.is_unfinished && get_area_duration(load) / (1 - state.shed_fraction()) <= limit;
+  return get_area_duration(load) / (1 - state.shed_fraction()) <= limit;
 }
 
 double compute_regular_growth(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  const bool is_tree_slow = !is_area_busy(load, cutoffs) && load.busy_duration > cutoffs.commit / 2;
   if (load.is_unfinished) {
-    return is_tree_slow ? kIdleAreaGrowth : 1;
+    return 1;
   }
-  double growth = compute_growth(load.busy_duration, cutoffs);
-  if (!is_area_busy(load, cutoffs)) {
-    growth = std::max(growth, std::sqrt(cutoffs.commit / 2.0 / std::max(get_area_duration(load), Duration(1))));
+  if (is_area_idle(load, cutoffs)) {
+    const double headroom = cutoffs.commit / 2.0 / std::max(get_area_duration(load), Duration(1));
+    const double growth = std::max(headroom, load.busy_duration <= cutoffs.commit * 5 / 6 ? kIdleAreaGrowth : 1);
+    return state.has_tried_recovery() ? std::min(growth, kCautiousIdleAreaGrowth) : growth;
   }
-  growth = state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth;
-  return is_tree_slow ? std::max(growth, kIdleAreaGrowth) : growth;
+  const double growth = compute_growth(load.busy_duration, cutoffs);
+  return state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth;
 }
 
 // Sets the probe's fields of `next_state`. Returns the factor of its next step, or 0 if no probe is running.

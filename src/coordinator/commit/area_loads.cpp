@@ -5,6 +5,9 @@
 namespace gridse::protocol {
 namespace {
 
+// A backlog can alternate skips with partial estimates, so a saturated snapshot is remembered for this many others.
+constexpr std::uint32_t kRememberedSnapshotCount = 2;
+
 std::uint64_t get_wait_ms(const AreaLoad& load) { return std::uint64_t{load.work_ms()} + load.stalled_ms(); }
 
 }  // namespace
@@ -27,9 +30,11 @@ const AreaLoad* AreaLoads::select_load(Index area) const {
 }
 
 // Shards that take all the time of an attempt need more than they had, however late the tree has requested them.
-Duration AreaLoads::compute_work_duration(const AreaLoad& load, const Cutoffs& cutoffs) const {
+Duration AreaLoads::compute_work_duration(const AreaLoad& load, const LoadShedding& state,
+                                          const Cutoffs& cutoffs) const {
   const Duration attempt_limit = cutoffs.commit - cutoffs.factors;
-  if (!has_busy_worker_ && Duration(load.stalled_ms()) >= std::min(2 * cutoffs.get_resend_interval(), attempt_limit)) {
+  const bool may_be_outage = !has_busy_worker_ && state.shed_fraction() == 0;
+  if (may_be_outage && Duration(load.stalled_ms()) >= std::min(2 * cutoffs.get_resend_interval(), attempt_limit)) {
     return Duration(load.work_ms());
   }
   return Duration(load.shard_wait_ms()) >= attempt_limit ? cutoffs.commit : Duration(get_wait_ms(load));
@@ -49,16 +54,21 @@ void AreaLoads::update_shedding(const CommitRecord& previous, const SnapshotLoad
     SnapshotLoad area_load{.is_unfinished = true};
     bool is_ingest_counted = state.is_ingest_counted();
     if (const AreaLoad* load = select_load(area)) {
-      Duration duration = compute_work_duration(*load, cutoffs);
+      Duration duration = compute_work_duration(*load, state, cutoffs);
       // Frames that arrive over a long time have a slow source, unless the gateways cannot pass them on either.
       is_ingest_counted |= load->lacks_known_frame() && !has_busy_worker_ && duration <= cutoffs.commit / 2;
       duration = std::max(duration, Duration(is_ingest_counted ? load->ingest_ms() : 0));
-      area_load.busy_duration = std::max(root_load.busy_duration, duration);
+      area_load.busy_duration = std::max(root_load.busy_duration, duration + Duration(1));
       area_load.tree_duration = area_load.busy_duration - duration;
-      area_load.is_unfinished = root_load.is_unfinished && !load->is_finished();
-      area_load.was_interrupted = root_load.is_unfinished;
+      // Areas share nodes, so none has shown spare capacity in a snapshot that another has cost.
+      area_load.is_unfinished = area_load.was_interrupted = root_load.is_unfinished;
     }
-    if (LoadShedding next_state = update_load_shedding(state, area_load, cutoffs); next_state.is_overloaded()) {
+    LoadShedding next_state = update_load_shedding(state, area_load, cutoffs);
+    if (state.is_overloaded() && !next_state.is_overloaded() && state.unconfirmed_count() < kRememberedSnapshotCount) {
+      next_state.set_is_overloaded(true);
+      next_state.set_unconfirmed_count(state.unconfirmed_count() + 1);
+    }
+    if (next_state.is_overloaded()) {
       next_state.set_area(area);
       next_state.set_is_ingest_counted(is_ingest_counted);
       *record.add_area_shedding() = std::move(next_state);

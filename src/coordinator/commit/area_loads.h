@@ -25,7 +25,8 @@ class AreaLoads {
   // Returns the report of the host that has got furthest, or nullptr. The other host may be slow itself.
   [[nodiscard]] const AreaLoad* select_load(Index area) const;
   // Without the time of the ingest.
-  [[nodiscard]] Duration compute_work_duration(const AreaLoad& load, const Cutoffs& cutoffs) const;
+  [[nodiscard]] Duration compute_work_duration(const AreaLoad& load, const LoadShedding& state,
+                                               const Cutoffs& cutoffs) const;
 
   // By area and host.
   std::map<Index, std::map<std::string, AreaLoad>> loads_;

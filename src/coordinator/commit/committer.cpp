@@ -39,6 +39,9 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
     round->add_peer_attempt(notice.origin().empty() ? sender : notice.origin(), notice);
     context_.trigger.schedule_run();
   }
+  if (const auto round = rounds_.find(message.area_load().snapshot_id()); round != rounds_.end()) {
+    round->second.get_area_loads().add_load(sender, message.area_load());
+  }
 }
 
 void Committer::record_heartbeat(const Heartbeat& heartbeat) {
@@ -102,8 +105,9 @@ void Committer::advance_committer() {
   while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
     const auto round = rounds_.extract(rounds_.begin());
     add_pending_skip(round.key(), describe_skip(round.key(), round.mapped()));
-    expired_round_load_ =
-        model_upgrader_.uses_outdated_model(round.key()) ? SnapshotLoad() : round.mapped().measure_load();
+    expired_round_load_ = model_upgrader_.uses_outdated_model(round.key())
+                              ? RoundLoad()
+                              : RoundLoad{round.mapped().measure_load(), round.mapped().get_area_loads()};
   }
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
@@ -137,15 +141,22 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reaso
 }
 
 void Committer::add_load_feedback(CommitRecord& record) {
-  SnapshotLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : SnapshotLoad();
+  const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+  if (!head) {
+    return;
+  }
+  RoundLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : RoundLoad();
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
-    load = round->second.measure_load();
+    load = {round->second.measure_load(), round->second.get_area_loads()};
   }
-  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
-    *record.mutable_load_shedding() =
-        update_load_shedding(head->record.load_shedding(), load, context_.cluster.cutoffs);
-    record_attempt_duration(head->record, load, record);
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  const std::optional<PlannedTopology> topology = context_.view.find_newest_planned_topology();
+  if (const Index area_count = topology ? topology->index->areas_size() : 0; area_count > 1) {
+    load.areas.update_shedding(head->record, load.root, area_count, cutoffs, record);
+  } else {
+    *record.mutable_load_shedding() = update_load_shedding(head->record.load_shedding(), load.root, cutoffs);
   }
+  record_attempt_duration(head->record, load.root, record);
 }
 
 std::optional<CommitRecord> Committer::prepare_record() {

@@ -30,6 +30,11 @@ class Committer {
   [[nodiscard]] SnapshotId get_expired_snapshot_id() const;
 
  private:
+  struct RoundLoad {
+    SnapshotLoad root;
+    AreaLoads areas;
+  };
+
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
@@ -49,7 +54,7 @@ class Committer {
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
-  SnapshotLoad expired_round_load_;
+  RoundLoad expired_round_load_;
   PeerTimeout peer_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;

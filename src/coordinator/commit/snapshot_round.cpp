@@ -36,7 +36,7 @@ void SnapshotRound::record_activity() {
 }
 
 void SnapshotRound::record_busy_worker() {
-  has_busy_worker_ = true;
+  area_loads_.record_busy_worker();
   if (RangeRound* root = rounds_.find_root()) {
     RoundContext& round = root->get_context();
     round.record_activity();
@@ -230,10 +230,6 @@ SnapshotLoad SnapshotRound::measure_load() {
   }
   const RoundContext& round = root->get_context();
   SnapshotLoad load{.busy_duration = round.busy_duration};
-  const auto measure_tree_duration = [&] {
-    return round.range.count == 1 || has_busy_worker_ ? Duration(0) : load.busy_duration - round.ingest_duration;
-  };
-  load.tree_duration = measure_tree_duration();
   const std::vector<Attempt*> attempts = root->list_attempts();
   for (const Attempt* attempt : attempts) {
     if (const auto entry = proposals_.find(attempt->get_offer().digest());
@@ -241,7 +237,6 @@ SnapshotLoad SnapshotRound::measure_load() {
       load.attempt_duration = entry->second.duration;
       load.busy_duration =
           std::max(round.busy_duration, upward_duration_ + load.attempt_duration.value_or(Duration(0)));
-      load.tree_duration = measure_tree_duration();
       return load;
     }
   }

@@ -9,6 +9,7 @@
 // later for a worse attempt.
 
 #include "area/round_set.h"
+#include "coordinator/commit/area_loads.h"
 #include "coordinator/commit/peer_timeout.h"
 #include "coordinator/topology/tolerance_updater.h"
 
@@ -19,6 +20,7 @@ class SnapshotRound {
   SnapshotRound(CoordinatorContext& context, SnapshotId snapshot_id) : context_(context), snapshot_id_(snapshot_id) {}
 
   RoundSet& get_rounds() { return rounds_; }
+  AreaLoads& get_area_loads() { return area_loads_; }
   void add_peer_attempt(const std::string& peer, const AttemptNotice& notice);
   // This coordinator or a worker has been busy since the last activity.
   void record_activity();
@@ -77,7 +79,7 @@ class SnapshotRound {
   Digest announced_digest_;
   // The busy duration at the start of the first attempt.
   Duration upward_duration_{0};
-  bool has_busy_worker_ = false;
+  AreaLoads area_loads_;
   // Of the attempt that each peer announced last, by topology version and peer.
   std::map<TopologyVersion, std::map<std::string, Gaps>> peer_gaps_;
   // Of each peer's newest notice.

@@ -405,7 +405,11 @@ double measure_shedding(int worker_task_ms, int area_task_ms) {
   for (int count = 0; count < 3; ++count) {
     EXPECT_EQ(cluster.read_estimate(cluster.send_generated_snapshot(), "").at("status"), "skipped");
   }
-  return record->load_shedding().shed_fraction();
+  double fraction = record->load_shedding().shed_fraction();
+  for (const protocol::LoadShedding& state : record->area_shedding()) {
+    fraction = std::max(fraction, state.shed_fraction());
+  }
+  return fraction;
 }
 
 TEST(AreasTest, SlowWorkersShedFeeders) { EXPECT_GT(measure_shedding(750, 1), 0); }

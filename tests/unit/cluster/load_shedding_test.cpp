@@ -38,8 +38,11 @@ TEST(LoadSheddingTest, SlowTreeNeitherStartsNorProlongsShedding) {
   EXPECT_FALSE(update_load_shedding({}, load, {}).is_overloaded());
   LoadShedding state;
   state.set_shed_fraction(0.5);
+  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
   for (int count = 0; count < 3; ++count) {
-    state = update_load_shedding(state, load, {});
+    const Duration area_duration(static_cast<int>(300 + (200 * (1 - state.shed_fraction()))));
+    state = update_load_shedding(
+        state, {.busy_duration = Duration(1390), .tree_duration = Duration(1390) - area_duration}, {});
   }
   EXPECT_EQ(state.shed_fraction(), 0);
 }
