@@ -27,9 +27,11 @@ constexpr std::size_t kDiskThreadCount = 4;
 // Clients can give a gateway's event loop a long backlog.
 constexpr int kGatewayEtcdTimeoutStepCount = 20;
 // etcd goes before the other roles, and those before a worker's compute threads. A worker that computed while slices
-// waited in its sockets would run its passes in the order of arrival instead of by priority.
-constexpr int kRoleNicenessIncrement = 5;
-constexpr int kEstimationNicenessIncrement = 14;
+// waited in its sockets would run its passes in the order of arrival instead of by priority, and its late
+// keepalives would start its twins. Larger steps would let another program starve the estimation
+// (journal/worker-cost.md).
+constexpr int kRoleNicenessIncrement = 2;
+constexpr int kEstimationNicenessIncrement = 6;
 // Leaves a background thread a tenth of a busy core. Under SCHED_IDLE, another program could starve it.
 constexpr int kBackgroundNicenessIncrement = 10;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
@@ -93,30 +95,28 @@ bool should_connect_in_advance(NodeRole role, NodeRole peer_role, std::size_t no
   return peer_role == NodeRole::kCoordinator || (is_bulk_data_path && node_count <= kMaxFullyConnectedNodeCount);
 }
 
-// Applies to the calling thread and to those that it creates later. Nodes on loopback keep their priority, because they
-// share the machine with the user's other programs.
-void increase_niceness(const NodeConfig& node, int increment) {
-  if (node.role != NodeRole::kConsensus && !net::is_loopback_host(node.host)) {
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + increment);
-  }
-}
+// Applies to the calling thread and to those that it creates later.
+void increase_niceness(int increment) { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + increment); }
 
 std::unique_ptr<ThreadPool> make_compute_pool(const ClusterConfig& config, const NodeConfig& node) {
   const std::ptrdiff_t core_count = std::max<std::ptrdiff_t>(count_available_cores(config, node), 1);
 
   const auto make_pool = [&] {
-    increase_niceness(node, node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
+    increase_niceness(node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
     return std::make_unique<ThreadPool>(
         std::max(node.role == NodeRole::kWorker ? kMinWorkerThreadCount : kMinComputeThreadCount, core_count),
         core_count, assign_cpus(config, node, read_thread_affinity()).compute_cpu_ids);
   };
-  increase_niceness(node, kRoleNicenessIncrement);
+  // Nodes on loopback share the machine with the user's other programs.
+  if (node.role != NodeRole::kConsensus && !net::is_loopback_host(node.host)) {
+    increase_niceness(kRoleNicenessIncrement);
+  }
   return std::async(std::launch::async, make_pool).get();
 }
 
 std::unique_ptr<ThreadPool> make_background_pool(std::ptrdiff_t core_count) {
   const auto make_pool = [core_count] {
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kBackgroundNicenessIncrement);
+    increase_niceness(kBackgroundNicenessIncrement);
     return std::make_unique<ThreadPool>(std::max(kMinComputeThreadCount, core_count), core_count);
   };
   return std::async(std::launch::async, make_pool).get();
