@@ -5,6 +5,10 @@ namespace {
 
 // No worker counts as silent before the corrections can have arrived at this rate.
 constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
+// A twin needs an upward pass first, so it overtakes only a worker that is late by that too. The limit leaves it the
+// time until the commit cutoff.
+constexpr int kUpwardCostRatio = 2;
+constexpr Duration kUpwardCostLimit{150};
 
 }  // namespace
 
@@ -41,7 +45,9 @@ void CorrectionHedge::record_shard(Id feeder_id) {
   const auto worker = first_workers_.extract(feeder_id);
   if (worker && --pending_counts_[worker.mapped()] == 0 && --workers_until_median_ == 0) {
     const Duration time = environment_.get_monotonic_time();
-    straggler_time_ = time + (time - start_time_) + delay_.get_delay(snapshot_id_);
+    const Duration median = time - start_time_;
+    straggler_time_ =
+        time + median + std::min(kUpwardCostRatio * median, kUpwardCostLimit) + delay_.get_delay(snapshot_id_);
     trigger_.schedule_run(straggler_time_ - time);
   }
 }

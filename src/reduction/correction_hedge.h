@@ -1,8 +1,8 @@
 #pragma once
 
-// Decides when a feeder's correction also goes to its other worker: once the first worker is silent, or takes twice as
-// long as the median worker. A hedge repeats both passes and the writes, so it must not fire only because all workers
-// or stores are slow (journal/twins-or-hedging.md).
+// Decides when a feeder's correction also goes to its other worker: once the first worker is silent, or takes four
+// times as long as the median worker. A hedge repeats both passes and the writes, so it must not fire only because all
+// workers or stores are slow (journal/twins-or-hedging.md).
 
 #include <map>
 #include <unordered_map>

@@ -10,7 +10,7 @@ Standby::Standby(Environment& environment, const ClusterDescription& cluster, He
       delay_(delay),
       snapshot_id_(snapshot_id),
       on_due_(std::move(on_due)),
-      late_time_(environment.get_monotonic_time() + cluster.cutoffs.get_freeze_cutoff()) {}
+      late_time_(environment.get_monotonic_time() + (cluster.cutoffs.inputs * 3 / 4)) {}
 
 void Standby::begin_own_pass(const Digest& plan_digest, InputFingerprint inputs,
                              const std::vector<std::string>& backups) {

@@ -67,7 +67,8 @@ class Standby {
   HedgeDelay& delay_;
   SnapshotId snapshot_id_;
   std::function<void(const Digest&)> on_due_;
-  // A later pass has no time to spare, so the minimum delay no longer applies.
+  // A later pass has no time to spare, so the minimum delay no longer applies. It is well after the start of
+  // speculation and the end of a large network's ingest, whose passes would all run twice.
   Duration late_time_;
 
   // The unfinished ones, by plan digest.
