@@ -58,25 +58,55 @@ std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const 
                                                                 const grid::Tolerances& tolerances,
                                                                 std::span<const Id> stale_zone_ids,
                                                                 const ZoneCallback& before_zone) const {
-  const auto pass = std::make_shared<GroupPass>();
-  std::vector<const BorderFactor*> factors;
-  for (const auto& [estimator, first_sensor] : feeders_) {
-    pass->feeders.push_back(estimator.estimate_zones(readings.subspan(first_sensor, estimator.get_sensor_count()),
-                                                     tolerances, stale_zone_ids, before_zone));
-    if (!pass->feeders.back()) return nullptr;
-    factors.push_back(&get_border_factor(*pass->feeders.back()));
+  std::vector<std::shared_ptr<const FeederPass>> passes;
+  for (std::size_t index = 0; index < feeders_.size(); ++index) {
+    if (!passes.emplace_back(estimate_feeder(index, readings, tolerances, stale_zone_ids, before_zone))) return nullptr;
   }
-  if (feeders_.size() == 1) return pass;
+  return join_passes(std::move(passes));
+}
+
+std::shared_ptr<const FeederPass> GroupEstimator::estimate_feeder(std::size_t index,
+                                                                  std::span<const grid::Reading> readings,
+                                                                  const grid::Tolerances& tolerances,
+                                                                  std::span<const Id> stale_zone_ids,
+                                                                  const ZoneCallback& before_zone) const {
+  return feeders_[index].estimator.estimate_zones(select_readings(index, readings), tolerances, stale_zone_ids,
+                                                  before_zone);
+}
+
+std::shared_ptr<const GroupPass> GroupEstimator::join_passes(
+    std::vector<std::shared_ptr<const FeederPass>> feeders) const {
+  const auto pass = std::make_shared<GroupPass>(GroupPass{std::move(feeders)});
+  if (!is_group()) return pass;
+  std::vector<const BorderFactor*> factors;
+  for (const std::shared_ptr<const FeederPass>& feeder : pass->feeders) factors.push_back(&get_border_factor(*feeder));
   pass->reduction.emplace(factors, *partitions_);
   return pass;
 }
 
 FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Correction& correction) const {
-  if (!pass.reduction) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
-  const std::vector<Correction> corrections = pass.reduction->expand_correction(correction);
-  FeederResult result{plan_.id};
-  for (std::size_t index = 0; index < feeders_.size(); ++index) {
-    FeederResult member = feeders_[index].estimator.apply_correction(*pass.feeders[index], corrections[index]);
+  std::vector<FeederResult> results;
+  for (const Correction& own : expand_correction(pass, correction))
+    results.push_back(correct_feeder(results.size(), pass, own));
+  return join_results(std::move(results));
+}
+
+FeederResult GroupEstimator::correct_feeder(std::size_t index, const GroupPass& pass,
+                                            const Correction& correction) const {
+  return feeders_[index].estimator.apply_correction(*pass.feeders[index], correction);
+}
+
+std::vector<Correction> expand_correction(const GroupPass& pass, Correction correction) {
+  if (pass.reduction) return pass.reduction->expand_correction(correction);
+  std::vector<Correction> corrections;
+  corrections.push_back(std::move(correction));
+  return corrections;
+}
+
+FeederResult join_results(std::vector<FeederResult> results) {
+  if (results.size() == 1) return std::move(results.front());
+  FeederResult result{results.front().id};
+  for (FeederResult& member : results) {
     std::ranges::move(member.zones, std::back_inserter(result.zones));
     result.evidence += member.evidence;
     std::ranges::copy(member.row_weights, std::back_inserter(result.row_weights));

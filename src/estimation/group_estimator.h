@@ -32,6 +32,25 @@ class GroupEstimator {
                                                                 const ZoneCallback& before_zone = {}) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
 
+  // The steps of those two, for a caller that schedules the feeders. `readings` are the whole group's.
+  [[nodiscard]] std::shared_ptr<const FeederPass> estimate_feeder(std::size_t index,
+                                                                  std::span<const grid::Reading> readings,
+                                                                  const grid::Tolerances& tolerances,
+                                                                  std::span<const Id> stale_zone_ids,
+                                                                  const ZoneCallback& before_zone) const;
+  [[nodiscard]] std::shared_ptr<const GroupPass> join_passes(
+      std::vector<std::shared_ptr<const FeederPass>> feeders) const;
+  [[nodiscard]] FeederResult correct_feeder(std::size_t index, const GroupPass& pass,
+                                            const Correction& correction) const;
+
+  [[nodiscard]] std::size_t get_feeder_count() const { return feeders_.size(); }
+  [[nodiscard]] const grid::FeederPlan& get_feeder_plan(std::size_t index) const {
+    return feeders_[index].estimator.get_plan();
+  }
+  [[nodiscard]] std::span<const grid::Reading> select_readings(std::size_t index,
+                                                               std::span<const grid::Reading> readings) const {
+    return readings.subspan(feeders_[index].first_sensor, feeders_[index].estimator.get_sensor_count());
+  }
   [[nodiscard]] bool is_group() const { return feeders_.size() > 1; }
   // Includes every bus that another plan holds.
   [[nodiscard]] const std::unordered_set<Id>& get_border_ids() const { return border_ids_; }
@@ -51,5 +70,9 @@ class GroupEstimator {
 };
 
 const BorderFactor& get_border_factor(const GroupPass& pass);
+// Returns one correction per feeder.
+std::vector<Correction> expand_correction(const GroupPass& pass, Correction correction);
+// Takes one result per feeder.
+FeederResult join_results(std::vector<FeederResult> results);
 
 }  // namespace gridse::estimation

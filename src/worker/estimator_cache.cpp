@@ -57,10 +57,7 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
     selection.result = *search->result;
   }
   if (has_causes) {
-    for (const grid::ZonePlan& zone : uncalibrated->view.zones) {
-      calibration::merge_causes(calibration::select_zone_causes(all_causes->front().calibration.causes, zone),
-                                selection.causes);
-    }
+    selection.causes = uncalibrated->select_causes(all_causes->front().calibration.causes);
   }
   selection.estimator = find_or_add_estimator(plan.digest(), uncalibrated, selection);
   return selection.estimator;
@@ -135,12 +132,11 @@ bool EstimatorCache::precompile_estimator(const Pointer& estimator) {
   if (std::ranges::count(std::views::values(precompiled_), false) < environment_.get_core_count()) {
     precompiled_[estimator] = false;
     run_task(
-        environment_,
-        [estimator] {
-          estimator->compile_and_warm_up();
-          return true;
-        },
-        [this, estimator](bool) {
+        environment_, [estimator] { return estimator->compile_and_warm_up(); },
+        [this, estimator](WarmUpPasses passes) {
+          if (warm_up_passes_) {
+            (*warm_up_passes_)[estimator] = std::move(passes);
+          }
           precompiled_[estimator] = true;
           on_load_();
         });
@@ -164,6 +160,9 @@ void EstimatorCache::evict_idle_entries() {
     }
   }
   std::erase_if(precompiled_, [&estimators](const auto& entry) { return !estimators.contains(entry.first); });
+  if (warm_up_passes_) {
+    std::erase_if(*warm_up_passes_, [this](const auto& entry) { return !precompiled_.contains(entry.first); });
+  }
   registry_->erase_expired_entries();
   plans_.evict_idle_entries();
   indices_.evict_idle_entries();

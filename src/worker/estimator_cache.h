@@ -31,6 +31,9 @@ class EstimatorCache {
   }
   // Compiles `estimator` in advance, and keeps it compiled. Returns false until then.
   bool precompile_estimator(const Pointer& estimator);
+  // Until this call, precompile_estimator keeps its passes. The first snapshot then gets their pages from the
+  // allocator, instead of taking a page fault for each.
+  void release_warm_up_passes() { warm_up_passes_.reset(); }
   // Called kEvictionsPerIdleTimeout times per kCacheIdleTimeout.
   void evict_idle_entries();
 
@@ -75,6 +78,7 @@ class EstimatorCache {
   std::shared_ptr<FeederRegistry> registry_ = std::make_shared<FeederRegistry>();
   // The arguments of precompile_estimator, each with whether its task has ended.
   std::map<Pointer, bool> precompiled_;
+  std::optional<std::map<Pointer, WarmUpPasses>> warm_up_passes_{std::in_place};
 };
 
 }  // namespace gridse::protocol

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/areas.h"
 #include "cluster/stable_hash.h"
 #include "common/invariant.h"
 
@@ -19,6 +20,7 @@ void FeederTask::add_slice(const std::string& gateway, const SliceBatch::Entry& 
   const auto existing = slices_.find(slice.stream());
   if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
     slices_[slice.stream()] = slice;
+    failed_zone_ids_.clear();
     have_inputs_changed_ = true;
   }
 }
@@ -27,6 +29,21 @@ std::vector<std::string> FeederTask::list_hosts() const {
   std::set<std::string> hosts = requesting_hosts_;
   std::ranges::copy(context_.tree.get_hosts({feeder_.area(), 1}, area_count_), std::inserter(hosts, hosts.end()));
   return {hosts.begin(), hosts.end()};
+}
+
+// The gateways of a neighboring area send slices of the streams that it shares, but do not read this shard.
+std::set<std::string> FeederTask::list_reading_gateways() const {
+  if (area_count_ == 1 || context_.gateways.empty()) {
+    return gateways_;
+  }
+  std::set<std::string> names;
+  for (const std::size_t index :
+       select_area_gateways(context_.gateways, feeder_.area(), context_.cluster.get_quorums().twin_count)) {
+    if (gateways_.contains(context_.gateways[index].name)) {
+      names.insert(context_.gateways[index].name);
+    }
+  }
+  return names.empty() ? gateways_ : names;
 }
 
 void FeederTask::request_factor(const std::string& host,
@@ -57,7 +74,6 @@ void FeederTask::advance_task() {
   const Callback on_computed = [this] {
     if (--queue_.computing_shard_count == 0) {
       context_.shard_writes.flush_items();
-      context_.shard_copies.flush_items();
     }
   };
   const Callback on_shard = [this] {
@@ -72,7 +88,8 @@ void FeederTask::advance_task() {
       ++entry;
     } else {
       const auto& [parent, solve_digest] = entry->first;
-      if (pass->apply_correction(parent, solve_digest, entry->second.correction(), gateways_, on_computed, on_shard)) {
+      if (pass->apply_correction(parent, solve_digest, entry->second.correction(), list_reading_gateways(), on_computed,
+                                 on_shard)) {
         ++queue_.pending_shard_count;
         ++queue_.computing_shard_count;
       }
@@ -93,8 +110,10 @@ void FeederTask::enqueue_pass_if_due() {
   }
   is_urgent_ |= running_pass_ != nullptr && queue_.waiting_tasks.empty() && are_all_streams_optional();
   // A stalled pass goes on, because its complete factor may still be in time.
-  const std::vector<Id> previous_zone_ids =
-      std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_));
+  std::vector<Id> zone_ids;
+  std::ranges::set_union(context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_), failed_zone_ids_,
+                         std::back_inserter(zone_ids));
+  const std::vector<Id> previous_zone_ids = std::exchange(stalled_zone_ids_, std::move(zone_ids));
   if (!std::ranges::includes(previous_zone_ids, stalled_zone_ids_)) {
     have_inputs_changed_ = true;
     release_running_pass(/*is_reported=*/false);
@@ -105,7 +124,8 @@ void FeederTask::enqueue_pass_if_due() {
       stalled_zone_ids_.size() < estimator_->get_plan().zones.size() && check_pass_needed()) {
     is_pass_pending_ = true;
     const std::uint64_t rank = queue_.is_overloaded ? context_.environment.generate_random_number() : ~feeder_.cost();
-    queue_.waiting_tasks.emplace(std::pair(get_priority(), rank), this);
+    const bool is_repetition = !is_backup_ && std::ranges::any_of(passes_, &PassExecution::has_factor);
+    queue_.waiting_tasks.emplace(std::pair(is_repetition ? TaskPriority::kRepetition : get_priority(), rank), this);
     queue_.trigger.schedule_run();
   }
   if (is_pass_pending_ && have_inputs_changed_ && !is_backup_) {
@@ -156,10 +176,20 @@ bool FeederTask::start_pass() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  running_pass_ =
-      &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
-                            [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
+  const auto passes = std::views::reverse(passes_);
+  const auto previous = std::ranges::find_if(passes, &PassExecution::has_factor);
+  running_pass_ = &passes_.emplace_back(
+      context_, estimator_, std::move(inputs), stalled_zone_ids_, previous != passes.end() ? &*previous : nullptr,
+      [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); },
+      std::bind_front(&FeederTask::exclude_failed_zones, this));
   return true;
+}
+
+void FeederTask::exclude_failed_zones(const grid::PlanView& plan) {
+  for (const grid::ZonePlan& zone : plan.zones) {
+    failed_zone_ids_.insert(zone.id);
+  }
+  advance_task();
 }
 
 void FeederTask::finish_pass(PassExecution& pass) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // Collects the slices of one feeder plan for one snapshot, and runs a pass as soon as every stream has delivered,
-// except those that a coordinator has declared optional. A slice that arrives later starts another pass.
+// except those that a coordinator has declared optional. A slice that arrives later starts another pass. So
+// does an exception, and that pass leaves out the feeder that has thrown it.
 //
 // A backup omits the pass unless its Standby finds it due. A correction, or a request for a factor that the primary has
 // reported, starts it nevertheless. After the input cutoff, only the primary's report holds it back.
@@ -17,7 +18,7 @@ namespace gridse::protocol {
 class FeederTask;
 
 // In descending order of urgency. Twins compute different feeders first, and then those of a failed or slow primary.
-enum class TaskPriority : std::uint8_t { kPrimary, kBackup };
+enum class TaskPriority : std::uint8_t { kPrimary, kRepetition, kBackup };
 
 // The upward passes of one snapshot on one worker.
 struct PassQueue {
@@ -52,6 +53,7 @@ class FeederTask {
   // Called after a change of `common_inputs`.
   void invalidate_inputs() {
     have_inputs_changed_ = true;
+    failed_zone_ids_.clear();
     estimator_.reset();
     advance_task();
   }
@@ -77,6 +79,8 @@ class FeederTask {
  private:
   // The recipients of its factors.
   [[nodiscard]] std::vector<std::string> list_hosts() const;
+  // The recipients of the copies of its shards.
+  [[nodiscard]] std::set<std::string> list_reading_gateways() const;
   [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
   // Only the input cutoff makes the streams optional that have delivered.
   [[nodiscard]] bool has_passed_input_cutoff() const { return !slices_.empty() && are_all_streams_optional(); }
@@ -84,6 +88,7 @@ class FeederTask {
   [[nodiscard]] bool check_pass_needed();
   [[nodiscard]] InputFingerprint compute_input_fingerprint() const;
   void enqueue_pass_if_due();
+  void exclude_failed_zones(const grid::PlanView& plan);
   void finish_pass(PassExecution& pass);
   // Frees the running pass's share of the worker's limit, and allows another pass.
   void release_running_pass(bool is_reported);
@@ -115,6 +120,9 @@ class FeederTask {
   // The newest pass, until it ends or stalls.
   const PassExecution* running_pass_ = nullptr;
   InputFingerprint running_inputs_ = 0;
+  // Those of the feeders that have thrown since the inputs last changed.
+  std::set<Id> failed_zone_ids_;
+  // Includes `failed_zone_ids_`.
   std::vector<Id> stalled_zone_ids_;
   // By sender and solve digest. The slower twin receives a correction before it has finished the pass that the
   // correction names.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "estimation/dense_mesh_error.h"
+#include "common/fork_join.h"
 
 namespace gridse::protocol {
 namespace {
@@ -30,13 +30,48 @@ std::vector<grid::Reading> make_no_load_readings(const grid::PlanView& plan) {
   return readings;
 }
 
+std::vector<Id> list_element_ids(const grid::FeederPlan& plan) {
+  std::vector<Id> ids;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    std::ranges::transform(zone.branches, std::back_inserter(ids), &grid::PlanBranch::id);
+    std::ranges::transform(zone.appliances, std::back_inserter(ids), &grid::PlanAppliance::id);
+    std::ranges::transform(zone.sensors, std::back_inserter(ids), &grid::PlanSensor::id);
+  }
+  std::ranges::sort(ids);
+  return {ids.begin(), std::ranges::unique(ids).begin()};
+}
+
 }  // namespace
+
+DecodedPlan::DecodedPlan(grid::FeederPlan plan)
+    : members{std::make_shared<const grid::FeederPlan>(std::move(plan))},
+      element_ids{std::make_shared<const std::vector<Id>>(list_element_ids(*members.front()))},
+      view(*members.front()) {}
 
 DecodedPlan::DecodedPlan(std::span<const std::shared_ptr<const DecodedPlan>> feeders) : DecodedPlan(*feeders.front()) {
   for (const std::shared_ptr<const DecodedPlan>& feeder : feeders.subspan(1)) {
     members.push_back(feeder->members.front());
+    element_ids.push_back(feeder->element_ids.front());
     view.append_zones(feeder->view);
   }
+}
+
+std::vector<grid::KeptCause> DecodedPlan::select_causes(std::span<const grid::KeptCause> causes) const {
+  std::vector<grid::KeptCause> selected;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    std::vector<grid::KeptCause> candidates;
+    auto position = element_ids[index]->begin();
+    for (const grid::KeptCause& cause : causes) {
+      position = std::lower_bound(position, element_ids[index]->end(), cause.key.id);
+      if (position != element_ids[index]->end() && *position == cause.key.id) {
+        candidates.push_back(cause);
+      }
+    }
+    for (const grid::ZonePlan& zone : members[index]->zones) {
+      calibration::merge_causes(calibration::select_zone_causes(candidates, zone), selected);
+    }
+  }
+  return selected;
 }
 
 std::pair<EstimatorPointer, bool> FeederRegistry::find_or_compile(const std::shared_ptr<const grid::FeederPlan>& plan) {
@@ -69,34 +104,36 @@ EstimatorPointer LazyEstimator::get_or_compile() {
   return estimator_;
 }
 
-void LazyEstimator::compile_and_warm_up() {
+WarmUpPasses LazyEstimator::compile_and_warm_up() try {
   std::unique_lock lock(mutex_);
   const std::vector<EstimatorPointer> feeders = compile_plan();
   lock.unlock();
+  WarmUpPasses passes;
   for (const EstimatorPointer& feeder : feeders) {
-    try {
-      std::ignore = feeder->estimate_zones(make_no_load_readings(feeder->get_plan()), {});
-    } catch (const estimation::DenseMeshError& error) {
-      spdlog::warn("feeder {}: {}", feeder->get_plan().id, error.what());
-    }
+    passes.emplace_back(feeder, feeder->estimate_zones(make_no_load_readings(feeder->get_plan()), {}));
   }
+  return passes;
+} catch (const std::exception& error) {
+  spdlog::warn("feeder {}: {}", get_plan().id, error.what());
+  return {};
 }
 
 std::vector<EstimatorPointer> LazyEstimator::compile_plan() {
-  std::vector<EstimatorPointer> new_feeders;
   if (estimator_) {
-    return new_feeders;
+    return {};
   }
   const calibration::Calibration merged = merge_selected_proposals(selected_);
-  members_.clear();
-  for (const std::shared_ptr<const grid::FeederPlan>& member : plan_->members) {
-    const auto plan = selected_.empty() ? member : apply_calibration(merged, member);
-    const auto [feeder, is_new] = registry_->find_or_compile(plan);
-    members_.push_back(feeder);
-    if (is_new) {
-      new_feeders.push_back(feeder);
-    }
-  }
+  std::vector<EstimatorPointer> members(plan_->members.size());
+  std::vector<EstimatorPointer> new_feeders(members.size());
+  fork_and_join(members.size(), [&](std::size_t index) {
+    const std::shared_ptr<const grid::FeederPlan>& member = plan_->members[index];
+    const auto [feeder, is_new] =
+        registry_->find_or_compile(selected_.empty() ? member : apply_calibration(merged, member));
+    members[index] = feeder;
+    new_feeders[index] = is_new ? feeder : nullptr;
+  });
+  std::erase(new_feeders, nullptr);
+  members_ = std::move(members);
   estimator_ = members_.size() == 1 ? members_.front() : std::make_shared<const estimation::GroupEstimator>(members_);
   return new_feeders;
 }

@@ -13,15 +13,21 @@ namespace gridse::protocol {
 
 // The decoded plans of a group's feeders, or of one feeder.
 struct DecodedPlan {
-  explicit DecodedPlan(grid::FeederPlan plan)
-      : members{std::make_shared<const grid::FeederPlan>(std::move(plan))}, view(*members.front()) {}
+  explicit DecodedPlan(grid::FeederPlan plan);
   explicit DecodedPlan(std::span<const std::shared_ptr<const DecodedPlan>> feeders);
 
+  // Returns those of `causes` that name an element of the plan. Both are ascending by key.
+  [[nodiscard]] std::vector<grid::KeptCause> select_causes(std::span<const grid::KeptCause> causes) const;
+
   std::vector<std::shared_ptr<const grid::FeederPlan>> members;
+  // Per member, the IDs that a cause can name, ascending. New causes delay a snapshot by a search of every plan.
+  std::vector<std::shared_ptr<const std::vector<Id>>> element_ids;
   grid::PlanView view;
 };
 
 using EstimatorPointer = std::shared_ptr<const estimation::GroupEstimator>;
+// Each keeps its estimator alive.
+using WarmUpPasses = std::vector<std::pair<EstimatorPointer, std::shared_ptr<const estimation::GroupPass>>>;
 
 // The compiled feeders that are in use, so that a switch or a calibration compiles only those that it changes.
 class FeederRegistry {
@@ -44,12 +50,15 @@ class LazyEstimator {
 
   // Without the calibration.
   [[nodiscard]] const grid::PlanView& get_plan() const { return plan_->view; }
+  [[nodiscard]] std::span<const std::shared_ptr<const grid::FeederPlan>> get_feeder_plans() const {
+    return plan_->members;
+  }
 
   // These two can take as long as a pass.
   EstimatorPointer get_or_compile();
   // Also runs each new feeder on readings of no load. That computes its zones' elimination orders, which the
-  // first snapshot would otherwise wait for.
-  void compile_and_warm_up();
+  // first snapshot would otherwise wait for. Returns those passes.
+  WarmUpPasses compile_and_warm_up();
 
   // Frees the estimator at the `limit`-th call since its last use, and then returns true.
   bool release_if_idle(int limit);

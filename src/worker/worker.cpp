@@ -123,6 +123,7 @@ class Worker final : public Role {
   }
 
   FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
+    estimators_.release_warm_up_passes();
     SnapshotState& snapshot = snapshots_.at(snapshot_id);
     return snapshot.tasks
         .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot.common_inputs, feeder)

@@ -7,10 +7,11 @@
 namespace gridse::protocol {
 namespace {
 
-// A batch is also flushed when the worker's last pass ends, so these delay no snapshot. Factors and copies go sooner,
+// A batch is also flushed when the worker's last pass ends, so these delay no snapshot. Factors and shards go sooner,
 // because their recipients decode them meanwhile. Each write costs three stores an fsync.
 constexpr Duration kMessageLinger{4};
-constexpr Duration kWriteLinger{20};
+constexpr Duration kShardLinger{10};
+constexpr Duration kInputLinger{20};
 
 void send_factor_reports(WorkerContext& context,
                          std::vector<std::pair<std::vector<std::string>, FactorReport>> reports) {
@@ -36,22 +37,17 @@ void send_shard_reports(WorkerContext& context, std::vector<std::pair<std::strin
 void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
   std::vector<Blob> blobs;
   std::vector<Callback> callbacks;
+  std::map<std::string, Envelope> copies;
   for (BlobWrite& write : writes) {
+    for (const std::string& gateway : write.gateways) {
+      copies[gateway].mutable_shard_copies()->add_contents(write.blob.content());
+    }
     blobs.push_back(std::move(write.blob));
     callbacks.push_back(std::move(write.on_durable));
   }
   context.blobs.put_independent_blobs(std::move(blobs), context.cluster.cutoffs.commit,
                                       [callbacks = std::move(callbacks)](std::size_t index) { callbacks[index](); });
-}
-
-void send_shard_copies(WorkerContext& context, const std::vector<ShardCopy>& copies) {
-  std::map<std::string, Envelope> messages;
-  for (const ShardCopy& copy : copies) {
-    for (const std::string& gateway : copy.gateways) {
-      messages[gateway].mutable_shard_copies()->add_contents(copy.content);
-    }
-  }
-  for (const auto& [gateway, message] : messages) {
+  for (const auto& [gateway, message] : copies) {
     context.environment.send_message(gateway, message);
   }
 }
@@ -69,9 +65,8 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       factor_reports(environment, kMessageLinger,
                      [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
       shard_reports(environment, Duration(0), [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
-      input_writes(environment, kWriteLinger, std::bind_front(write_blobs, std::ref(*this))),
-      shard_writes(environment, kWriteLinger, std::bind_front(write_blobs, std::ref(*this))),
-      shard_copies(environment, kMessageLinger, std::bind_front(send_shard_copies, std::ref(*this))) {
+      input_writes(environment, kInputLinger, std::bind_front(write_blobs, std::ref(*this))),
+      shard_writes(environment, kShardLinger, std::bind_front(write_blobs, std::ref(*this))) {
   Membership& membership = environment.get_membership();
   membership.add_observer([this, &membership] { stores.nodes = membership.get_stores(); });
 }

@@ -19,11 +19,7 @@ struct BlobWrite {
   Blob blob;
   // Not called if the write fails.
   Callback on_durable;
-};
-
-struct ShardCopy {
-  std::string content;
-  // The copy saves their readers a request to the stores.
+  // They get a copy after the stores, which saves their readers a request.
   std::set<std::string> gateways;
 };
 
@@ -41,6 +37,7 @@ struct WorkerContext {
   // As a coordinator last reported them, and the monotonic time of that.
   std::set<std::string> unwritable_stores;
   Duration unwritable_stores_time{};
+  std::vector<NodeDescription> gateways = cluster.get_nodes(NodeRole::kGateway);
   NodeTree tree{cluster};
   // The recipients of heartbeats.
   ParentLink parents{environment, cluster, tree, kQuietParentTimeout};
@@ -59,7 +56,6 @@ struct WorkerContext {
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;
   Batcher<BlobWrite> shard_writes;
-  Batcher<ShardCopy> shard_copies;
 };
 
 }  // namespace gridse::protocol

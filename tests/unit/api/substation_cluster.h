@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "grid/network_json.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {
