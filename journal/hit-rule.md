@@ -27,3 +27,4 @@ Three meshed networks of 800 buses lost 70% of their readings. Of the 906 buses 
 Of the other 1,494 it excused 1,271. `test_replay.py` repeats this. The snapshot above is a hit with 139 unmeasured buses.
 
 With `--part`, a replayer does not know the other parts' readings, so a bus that only they determine, through a closed tie, would be excused.
+It does not know the buses of other regions at all. [One of those is excused](bugs/part-misses-foreign-bus.md) if the estimate lacks a stream of such a region.

@@ -218,7 +218,7 @@ class Replayer {
                              [this, change = scenario.topology_change, has_reading] {
                                return find_undetermined_nodes(source_.get_network(), index_, change, has_reading);
                              }),
-                  source_.get_network().is_three_phase}};
+                  source_.get_network().is_three_phase, catalog_.get_stream_names()}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {

@@ -31,18 +31,26 @@ bool is_withheld(const ReceivedBus& bus, const SnapshotTruth& truth) {
 }
 
 // `nodes` has the index of each bus.
-Index count_unmeasured_buses(std::span<const ReceivedBus> buses, std::span<const std::optional<Index>> nodes,
+Index count_unmeasured_buses(const ReceivedEstimate& estimate, std::span<const std::optional<Index>> nodes,
                              const SnapshotTruth& truth) {
+  // A part's feeder can have buses of another region, beyond a closed tie. Only another part knows their readings.
+  const bool lacks_unknown_stream = std::ranges::any_of(estimate.missing_streams, [&](const std::string& stream) {
+    return !std::ranges::binary_search(truth.known_streams, stream);
+  });
+  const auto lacks_reading = [&](std::optional<Index> node) {
+    return node ? !truth.lacks_reading.empty() && truth.lacks_reading[*node] : lacks_unknown_stream;
+  };
+  const auto is_undetermined = [&](std::optional<Index> node) {
+    if (!node) return lacks_unknown_stream;
+    return !truth.has_all_readings && truth.undetermined_nodes.valid() && truth.undetermined_nodes.get()[*node];
+  };
   boost::unordered_flat_set<Id> measured_zone_ids;
-  for (const auto& [bus, node] : boost::combine(buses, nodes)) {
-    if (!node || truth.lacks_reading.empty() || !truth.lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
+  for (const auto& [bus, node] : boost::combine(estimate.buses, nodes)) {
+    if (!lacks_reading(node)) measured_zone_ids.insert(bus.zone_id);
   }
   Index count = 0;
-  for (const auto& [bus, node] : boost::combine(buses, nodes)) {
-    if (!is_withheld(bus, truth)) continue;
-    const bool can_be_undetermined = node && !truth.has_all_readings && truth.undetermined_nodes.valid();
-    if (!measured_zone_ids.contains(bus.zone_id) || (can_be_undetermined && truth.undetermined_nodes.get()[*node]))
-      ++count;
+  for (const auto& [bus, node] : boost::combine(estimate.buses, nodes)) {
+    if (is_withheld(bus, truth) && (!measured_zone_ids.contains(bus.zone_id) || is_undetermined(node))) ++count;
   }
   return count;
 }
@@ -144,7 +152,7 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
       add_voltage_errors(bus, truth.voltages.at(conductor), record);
   }
   if (record.withheld_bus_count > 0) {
-    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, nodes, truth);
+    record.unmeasured_bus_count = count_unmeasured_buses(estimate, nodes, truth);
   }
   record.has_lost_frame = std::ranges::any_of(
       estimate.missing_streams, [&](const std::string& stream) { return truth.timely_streams.contains(stream); });

@@ -81,6 +81,8 @@ struct SnapshotTruth {
   // The nodes that those readings cannot determine. It is deferred, because few snapshots need it.
   std::shared_future<std::vector<bool>> undetermined_nodes;
   bool is_three_phase = false;  // `voltages` is not compared with an estimate of the other mode
+  // Ascending: all streams of the network that the replayer has, which with --part is only its regions.
+  std::span<const std::string> known_streams;
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

@@ -93,6 +93,21 @@ TEST_F(EstimateAssessment, ExcusesAWithheldBusBesideReadingsOnlyIfTheyCannotDete
   EXPECT_FALSE(assess_snapshot(20).is_hit);
 }
 
+TEST_F(EstimateAssessment, ExcusesAWithheldBusOfAnotherRegionOnlyIfAStreamOfAnotherRegionIsMissing) {
+  const std::vector<std::string> known_streams{"a-meters", "a-rtu"};
+  truth_.known_streams = known_streams;
+  truth_.lacks_reading = {false, false, false};
+  for (const Id zone_id : {estimate_.buses[2].zone_id, 99}) {
+    estimate_.buses[0] = {.id = 99, .zone_id = zone_id};
+    estimate_.missing_streams = {"a-meters"};
+    EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(MISS .* \(1 withheld\))"));
+    estimate_.missing_streams = {"a-meters", "b-meters"};
+    EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(hit .* \(1 unmeasured\))"));
+  }
+  estimate_.buses[2] = {.id = 7};
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex("MISS .*1 withheld.*1 unmeasured"));
+}
+
 TEST_F(EstimateAssessment, ReportsCoverageAndSuspectShareThroughARecordFile) {
   estimate_.buses[2].u_sigma_pu = 0.016;
   estimate_.suspect_zone_ids = {9};
