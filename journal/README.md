@@ -152,6 +152,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [Autonomous areas](autonomous-areas.md)
 - [Planning per area](planning-per-area.md)
 - [Traffic in the tree of areas](tree-traffic.md)
+- [The arithmetic and the bytes of the reduction tree](tree-arithmetic.md)
 
 ## Interfaces and operation
 

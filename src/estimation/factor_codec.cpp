@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/endian/conversion.hpp>
+#include <numeric>
 #include <utility>
 
 #include "common/input_error.h"
@@ -23,38 +24,131 @@ Message parse_message(std::string_view bytes) {
   return message;
 }
 
+// Which entries of a matrix share an exponent (level/border_rounding.h).
+enum class Scaling : std::uint8_t { kByColumn, kByRow };
+
+constexpr int kLargestExponent = 500;
+
+std::uint64_t get_bits(auto entry) { return std::bit_cast<std::uint64_t>(entry); }
+
+// Calls visit(entry, index of its exponent) for the entries that `message` has of each row.
 template <typename Scalar>
-void encode_matrix(const std::vector<Scalar>& entries, std::size_t column_count, wire::Matrix& message) {
-  const auto get_bits = [&](std::size_t index) { return std::bit_cast<std::uint64_t>(entries[index]); };
-  for (std::size_t row_start = 0; row_start < entries.size(); row_start += column_count) {
-    std::size_t first = row_start;
-    std::size_t end = row_start + column_count;
-    while (first < end && get_bits(first) == 0) ++first;
-    while (first < end && get_bits(end - 1) == 0) --end;
-    message.add_first_columns(first - row_start);
-    message.add_entry_counts(end - first);
-    for (; first < end; ++first) message.add_entries(get_bits(first));
+void visit_entries(MatrixView<Scalar> matrix, const wire::Matrix& message, Scaling scaling, const auto& visit) {
+  for (int row = 0; row < message.first_columns_size(); ++row) {
+    const std::size_t first = message.first_columns(row);
+    for (std::size_t column = first, end = first + message.entry_counts(row); column < end; ++column)
+      visit(matrix[row][column], scaling == Scaling::kByRow ? row : column);
   }
 }
 
-template <typename Scalar>
-std::vector<Scalar> decode_matrix(const wire::Matrix& message, std::size_t column_count) {
-  const int row_count = message.first_columns_size();
-  require_consistent(message.entry_counts_size() == row_count && std::cmp_less_equal(row_count, column_count),
-                     "entry_counts");
-  std::vector<Scalar> entries(row_count * column_count);
-  std::span source(message.entries().data(), message.entries_size());
-  for (int row = 0; row < row_count; ++row) {
-    const std::size_t count = message.entry_counts(row);
-    require_consistent(message.first_columns(row) + count <= column_count && count <= source.size(), "entries");
-    std::ranges::transform(source.first(count), entries.data() + (row * column_count) + message.first_columns(row),
-                           [](std::uint64_t bits) { return std::bit_cast<Scalar>(bits); });
-    source = source.subspan(count);
+std::size_t count_entries(const wire::Matrix& message) {
+  return std::reduce(message.entry_counts().begin(), message.entry_counts().end(), std::size_t{0});
+}
+
+// Returns 2 to the power of each exponent.
+std::vector<double> compute_units(const wire::Matrix& message) {
+  std::vector<double> units;
+  for (const int exponent : message.exponents()) {
+    require_consistent(-kLargestExponent <= exponent && exponent <= kLargestExponent, "exponents");
+    units.push_back(std::ldexp(1.0, exponent));
   }
+  return units;
+}
+
+// Returns the exponent of the lowest set bit of a normal number.
+int find_lowest_bit(double entry) {
+  constexpr unsigned kFractionBitCount = std::numeric_limits<double>::digits - 1;
+  constexpr int kExponentBias = std::numeric_limits<double>::max_exponent - 1;
+  const auto bits = std::bit_cast<std::uint64_t>(std::abs(entry));
+  return static_cast<int>((bits >> kFractionBitCount) - kFractionBitCount) - kExponentBias +
+         std::countr_zero(bits | (std::uint64_t{1} << kFractionBitCount));
+}
+
+void encode_entries(MatrixView<const double> matrix, Scaling scaling, wire::Matrix& message) {
+  // A longer code would exceed the size of a double.
+  constexpr double kMultipleLimit = 0x1p54;
+  message.mutable_exponents()->Resize(static_cast<int>(matrix.column_count), kLargestExponent);
+  visit_entries(matrix, message, scaling,
+                [exponents = message.mutable_exponents()->mutable_data()](double entry, std::size_t index) {
+                  const int exponent = find_lowest_bit(entry);
+                  exponents[index] =
+                      exponent < -kLargestExponent ? exponents[index] : std::min(exponents[index], exponent);
+                });
+  const std::vector<double> units = compute_units(message);
+  std::int64_t* code = message.mutable_codes()->mutable_data();
+  visit_entries(matrix, message, scaling, [&](double entry, std::size_t index) {
+    const double ratio = entry / units[index];
+    const auto multiple = static_cast<std::int64_t>(std::abs(ratio) < kMultipleLimit ? ratio : 0);
+    const bool is_exact = get_bits(static_cast<double>(multiple) * units[index]) == get_bits(entry);
+    *code++ = is_exact ? 2 * multiple : 1;
+    if (!is_exact) message.add_other_entries(entry);
+  });
+}
+
+void encode_entries(MatrixView<const Residue> matrix, Scaling scaling, wire::Matrix& message) {
+  std::int64_t* code = message.mutable_codes()->mutable_data();
+  visit_entries(matrix, message, scaling,
+                [&](Residue entry, std::size_t /*index*/) { *code++ = std::bit_cast<std::int64_t>(entry); });
+}
+
+void decode_entries(const wire::Matrix& message, Scaling scaling, MatrixView<double> matrix) {
+  const std::vector<double> units = compute_units(message);
+  require_consistent(units.size() == matrix.column_count, "exponents");
+  const std::int64_t* code = message.codes().data();
+  int other_count = 0;
+  visit_entries(matrix, message, scaling, [&](double& entry, std::size_t index) {
+    const std::int64_t multiple = *code / 2;
+    if (*code++ == 1) {
+      require_consistent(other_count < message.other_entries_size(), "other_entries");
+      entry = message.other_entries(other_count++);
+    } else {
+      entry = static_cast<double>(multiple) * units[index];
+    }
+  });
+}
+
+void decode_entries(const wire::Matrix& message, Scaling scaling, MatrixView<Residue> matrix) {
+  const std::int64_t* code = message.codes().data();
+  visit_entries(matrix, message, scaling,
+                [&](Residue& entry, std::size_t /*index*/) { entry = std::bit_cast<Residue>(*code++); });
+}
+
+template <typename Scalar>
+void encode_matrix(const std::vector<Scalar>& entries, std::size_t column_count, Scaling scaling,
+                   wire::Matrix& message) {
+  if (entries.empty()) return;
+  const MatrixView<const Scalar> matrix{entries.data(), entries.size() / column_count, column_count};
+  for (std::size_t row = 0; row < matrix.row_count; ++row) {
+    std::size_t first = 0;
+    std::size_t end = column_count;
+    while (first < end && get_bits(matrix[row][first]) == 0) ++first;
+    while (first < end && get_bits(matrix[row][end - 1]) == 0) --end;
+    message.add_first_columns(first);
+    message.add_entry_counts(end - first);
+  }
+  message.mutable_codes()->Resize(static_cast<int>(count_entries(message)), 0);
+  encode_entries(matrix, scaling, message);
+}
+
+template <typename Scalar>
+std::vector<Scalar> decode_matrix(const wire::Matrix& message, std::size_t column_count, Scaling scaling) {
+  const int row_count = message.first_columns_size();
+  require_consistent(message.entry_counts_size() == row_count && std::cmp_less_equal(row_count, column_count) &&
+                         std::cmp_equal(message.codes_size(), count_entries(message)),
+                     "entry_counts");
+  for (int row = 0; row < row_count; ++row) {
+    require_consistent(std::size_t{message.first_columns(row)} + message.entry_counts(row) <= column_count,
+                       "first_columns");
+  }
+  std::vector<Scalar> entries(row_count * column_count);
+  if (row_count > 0)
+    decode_entries(message, scaling,
+                   MatrixView<Scalar>{entries.data(), static_cast<std::size_t>(row_count), column_count});
   return entries;
 }
 
-// Calls visit(member) for each scalar member of `record`, at any depth.
+// Calls visit(member) for each scalar member of `record`, at any depth, and visit(span) for the moments of a tie's
+// mode.
 template <typename Record, typename Visitor>
 void visit_members(Record& record, const Visitor& visit) {
   const auto visit_all = [&](auto&... members) { (visit_members(members, visit), ...); };
@@ -108,7 +202,9 @@ void visit_members(Record& record, const Visitor& visit) {
               record.has_head, record.head_id, record.anchor_id, record.head_conductor, record.anchor_conductor,
               record.head_magnitude, record.head_angle, record.has_joint, record.modes);
   } else if constexpr (std::is_same_v<Record, TieMode>) {
-    visit_all(record.state, record.open_branch_id, record.log_evidence, record.port.mean, record.port.covariance);
+    visit_all(record.state, record.open_branch_id, record.log_evidence);
+    visit(std::span<float>(record.port.mean));
+    visit(std::span<float>(record.port.covariance));
   } else if constexpr (std::is_same_v<Record, TieFinding>) {
     visit_all(record.branch_id, record.end, record.wire, record.outcomes, record.other_side.mean,
               record.other_side.covariance, record.is_consistent);
@@ -134,7 +230,9 @@ template <typename Record>
 void encode_records(const std::vector<Record>& records, wire::Records& message) {
   for (Record record : records) {
     visit_members(record, [&]<typename Member>(Member member) {
-      if constexpr (std::is_floating_point_v<Member>) {
+      if constexpr (std::is_same_v<Member, std::span<float>>) {
+        message.mutable_moments()->Add(member.begin(), member.end());
+      } else if constexpr (std::is_floating_point_v<Member>) {
         message.add_members(boost::endian::endian_reverse(std::bit_cast<Bits<Member>>(member)));
       } else {
         message.add_members(static_cast<Bits<Member>>(member));
@@ -146,14 +244,22 @@ void encode_records(const std::vector<Record>& records, wire::Records& message) 
 template <typename Record>
 std::vector<Record> decode_records(const wire::Records& message) {
   std::vector<Record> records;
+  std::span moments(message.moments().data(), message.moments_size());
   for (int index = 0; index < message.members_size();) {
-    visit_members(records.emplace_back(), [&]<typename Member>(Member& member) {
-      require_consistent(index < message.members_size(), "members");
-      const auto bits = static_cast<Bits<Member>>(message.members(index++));
-      if constexpr (std::is_floating_point_v<Member>) {
-        member = std::bit_cast<Member>(boost::endian::endian_reverse(bits));
+    visit_members(records.emplace_back(), [&](auto&& member) {
+      using Member = std::remove_reference_t<decltype(member)>;
+      if constexpr (std::is_same_v<Member, std::span<float>>) {
+        require_consistent(member.size() <= moments.size(), "moments");
+        std::ranges::copy(moments.first(member.size()), member.begin());
+        moments = moments.subspan(member.size());
       } else {
-        member = static_cast<Member>(bits);
+        require_consistent(index < message.members_size(), "members");
+        const auto bits = static_cast<Bits<Member>>(message.members(index++));
+        if constexpr (std::is_floating_point_v<Member>) {
+          member = std::bit_cast<Member>(boost::endian::endian_reverse(bits));
+        } else {
+          member = static_cast<Member>(bits);
+        }
       }
     });
   }
@@ -223,8 +329,9 @@ std::string encode_factor(const BorderFactor& factor) {
   message.set_has_many_feeders(factor.has_many_feeders);
   message.mutable_loaded_open_branch_ids()->Assign(factor.loaded_open_branch_ids.begin(),
                                                    factor.loaded_open_branch_ids.end());
-  encode_matrix(factor.matrix, factor.get_unknown_count() + 1, *message.mutable_matrix());
-  encode_matrix(factor.generic_matrix, factor.get_unknown_count(), *message.mutable_generic_matrix());
+  encode_matrix(factor.matrix, factor.get_unknown_count() + 1, Scaling::kByColumn, *message.mutable_matrix());
+  encode_matrix(factor.generic_matrix, factor.get_unknown_count(), Scaling::kByColumn,
+                *message.mutable_generic_matrix());
   return message.SerializeAsString();
 }
 
@@ -245,8 +352,9 @@ BorderFactor decode_factor(std::string_view bytes) {
                                        message.loaded_open_branch_ids().end());
   factor.tie_sides = decode_records<TieSide>(message.tie_sides());
   validate_factor(factor);
-  factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1);
-  factor.generic_matrix = decode_matrix<Residue>(message.generic_matrix(), factor.get_unknown_count());
+  factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1, Scaling::kByColumn);
+  factor.generic_matrix =
+      decode_matrix<Residue>(message.generic_matrix(), factor.get_unknown_count(), Scaling::kByColumn);
   return factor;
 }
 
@@ -259,7 +367,7 @@ std::string encode_correction(const Correction& correction) {
   message.mutable_loaded_open_branch_ids()->Assign(correction.loaded_open_branch_ids.begin(),
                                                    correction.loaded_open_branch_ids.end());
   message.mutable_steps()->Assign(correction.columns.steps.begin(), correction.columns.steps.end());
-  encode_matrix(correction.columns.covariance_root, correction.columns.steps.size(),
+  encode_matrix(correction.columns.covariance_root, correction.columns.steps.size(), Scaling::kByRow,
                 *message.mutable_covariance_root());
   return message.SerializeAsString();
 }
@@ -273,13 +381,13 @@ std::vector<std::string> encode_corrections(std::span<const Correction> correcti
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
   const std::size_t size = message.steps_size();
-  Correction correction{
-      decode_records<VariableSolution>(message.variables()),
-      {{message.steps().begin(), message.steps().end()}, decode_matrix<double>(message.covariance_root(), size)},
-      decode_records<Verdict>(message.verdicts()),
-      {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()},
-      decode_records<TieFinding>(message.tie_findings()),
-      decode_records<BusShift>(message.bus_shifts())};
+  Correction correction{decode_records<VariableSolution>(message.variables()),
+                        {{message.steps().begin(), message.steps().end()},
+                         decode_matrix<double>(message.covariance_root(), size, Scaling::kByRow)},
+                        decode_records<Verdict>(message.verdicts()),
+                        {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()},
+                        decode_records<TieFinding>(message.tie_findings()),
+                        decode_records<BusShift>(message.bus_shifts())};
   require_consistent(correction.columns.covariance_root.size() == size * size, "covariance_root");
   return correction;
 }

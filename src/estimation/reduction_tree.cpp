@@ -96,6 +96,7 @@ void close_stale_boundaries(Problem& problem, std::span<const Id> stale_bus_ids)
 
 std::shared_ptr<const Level> create_level(Problem problem, PartitionCache& partitions) {
   const auto level = std::make_shared<Level>(reduce_problem(std::move(problem), partitions, kDeferredFlowLimit));
+  level->round_factor();
   level->set_tie_sides(forward_tie_sides(*level));
   return level;
 }
@@ -107,7 +108,6 @@ Problem Reduction::sweep_factors(std::span<const BorderFactor* const> factors, P
   problem.is_above_feeders = true;
   local_partition_ = partitions.get_partition(problem, Scope::kLocal);
   run_sweeps(problem, local_partition_);
-  select_anchors(problem, local_partition_);
   return problem;
 }
 
@@ -132,7 +132,7 @@ std::vector<Correction> Reduction::expand_correction(const Correction& correctio
   }
   LevelSolution solution = level_->solve(correction);
   add_metered_border_powers(level_->get_problem(), local_partition_, solution);
-  return distribute_corrections(*level_, std::move(solution), correction);
+  return round_corrections(level_->get_problem(), distribute_corrections(*level_, std::move(solution), correction));
 }
 
 TreeLeaf describe_leaf(const BorderFactor& factor, Index area) {

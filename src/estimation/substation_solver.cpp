@@ -66,7 +66,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   LevelSolution solution = level.solve({});
   add_metered_border_powers(level.get_problem(), partition, solution);
   turn_to_references(level.get_problem(), solution.variables);
-  return distribute_corrections(level, std::move(solution), {});
+  return round_corrections(level.get_problem(), distribute_corrections(level, std::move(solution), {}));
 }
 
 }  // namespace gridse::estimation

@@ -7,6 +7,7 @@
 
 #include <stop_token>
 
+#include "estimation/level/border_rounding.h"
 #include "estimation/level/linear_system.h"
 #include "estimation/level/observability.h"
 #include "estimation/linear/scratch.h"
@@ -17,13 +18,8 @@ namespace gridse::estimation {
 void prepare_sweeps(Problem& problem);
 
 // Solves `problem` by itself, with priors on what lies beyond its boundaries, at most kSweepLimit times. Each sweep
-// moves the linearization point and reweights the rows.
+// moves the linearization point and reweights the rows. A group or an inner node of the tree then selects its anchors.
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop = {});
-
-// For a level above the feeders, after its sweeps: marks the anchor (rows/anchors.h) of each fragment that a flow can
-// cross. The unknown flows widen each magnitude with its distance from the voltage readings, so the most precise one is
-// their center.
-void select_anchors(Problem& problem, const std::shared_ptr<const Partition>& partition);
 
 // Marks the fragments that have a voltage reading or a phasor among the rows that this level eliminates.
 void mark_frames(Problem& problem);
@@ -47,6 +43,7 @@ class Level {
 
   [[nodiscard]] const Problem& get_problem() const { return problem_; }
   [[nodiscard]] const BorderFactor& get_factor() const { return factor_; }
+  void round_factor() { round_factor_matrix(factor_); }
   void set_tie_sides(std::vector<TieSide> sides) { factor_.tie_sides = std::move(sides); }
   void prefetch_data(Prefetch mode) const;
   [[nodiscard]] LevelSolution solve(const Correction& correction) const;

@@ -49,10 +49,10 @@ std::optional<RowCovariances> select_tested_rows(const Problem& problem, const P
   if (problem.children.empty() || !partition.laterals.nodes.empty()) return std::nullopt;
   std::vector<bool> is_tested(partition.tree->pattern.block_variables.size());
   for (std::size_t block = partition.trunk_variables.size(); const Index row : partition.trunk_rows)
-    is_tested[block++] = problem.rows[row].prior_odds > 0 || problem.rows[row].has_soft_prior;
+    is_tested[block++] = is_tested_row(problem.rows[row]);
   RowCovariances rows(*partition.tree, is_tested);
-  // Below the root, the last sweep needs all covariances anyway.
-  if (rows.compute_relative_cost() > (problem.is_root ? 1 : 0.25)) return std::nullopt;
+  // A feeder's last sweep needs all covariances anyway.
+  if (rows.compute_relative_cost() > (problem.is_above_feeders ? 1 : 0.25)) return std::nullopt;
   return rows;
 }
 

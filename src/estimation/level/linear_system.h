@@ -7,6 +7,9 @@
 
 namespace gridse::estimation {
 
+// Whether the row gets statistics under Detail::kFaultTests.
+inline bool is_tested_row(const Row& row) { return row.prior_odds > 0 || row.has_soft_prior; }
+
 class LinearSystem {
  public:
   void eliminate(const Problem& problem, std::shared_ptr<const Partition> partition);
@@ -23,6 +26,9 @@ class LinearSystem {
     prefetch_arrays(mode, whitenings_);
   }
   [[nodiscard]] const Partition& get_partition() const { return *partition_; }
+  [[nodiscard]] const Elimination& get_elimination() const { return elimination_; }
+  // Of Partition::trunk_rows[index]: its two rows without weights, with the residual as their right side.
+  [[nodiscard]] MatrixView<const double> get_jacobian(std::size_t index) const { return jacobians_[index]; }
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }
 
  private:

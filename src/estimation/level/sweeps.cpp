@@ -4,6 +4,7 @@
 #include "estimation/error_model/faults.h"
 #include "estimation/level/level.h"
 #include "estimation/level/voltage_channels.h"
+#include "estimation/level/weight_updates.h"
 
 namespace gridse::estimation {
 namespace {
@@ -16,6 +17,8 @@ constexpr std::size_t kFactorEntriesPerRow = 64;
 constexpr std::size_t kDeferredPseudoLimit = 16;
 // Held voltages can leave every tap of a group unchecked, and each that is deferred adds variables to a dense factor.
 constexpr std::size_t kDeferredTapLimit = 8;
+// The same holds for the injections of a group, and for the voltages of each fragment above the feeders.
+constexpr std::size_t kDeferredReadingLimit = 16;
 
 struct Boundaries {
   int count = 0;
@@ -188,6 +191,23 @@ void limit_deferred_taps(const Problem& problem, std::vector<Row*> rows) {
       [](const Row& row) { return compute_expected_squared_error(row) * row.capacity; });
 }
 
+// The injections that are farthest from their priors go first, and the most precise voltages.
+void limit_deferred_readings(const Problem& problem, const std::vector<Row*>& rows) {
+  if (!problem.is_above_feeders) return;
+  limit_deferred_rows(
+      rows, kDeferredReadingLimit, [](const Row& row) { return row.kind == RowKind::kInjection; },
+      [](const Row& row) {
+        const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
+        return sum_entries(row.fault_variance + (distance * distance));
+      });
+  for (Index fragment = 0; fragment < problem.fragments.size(); ++fragment) {
+    limit_deferred_rows(
+        rows, kDeferredReadingLimit,
+        [&](const Row& row) { return is_voltage_reading(row) && problem.get_fragment(row) == fragment; },
+        [](const Row& row) { return -row.variance[0]; });
+  }
+}
+
 // In a mesh, the priors of the boundaries leave most flows unchecked. Deferring all of them would make a factor grow
 // with the mesh's area instead of its perimeter, so only those with the largest expected squared error are deferred.
 void limit_deferred_flows(std::vector<Row*> rows, std::size_t limit) {
@@ -309,6 +329,56 @@ void defer_phasors_without_frame(Problem& problem) {
   }
 }
 
+// Marks the anchor (rows/anchors.h) of each fragment that a flow can cross. The unknown flows widen each magnitude with
+// its distance from the voltage readings, so the most precise one is their center.
+void select_anchors(Problem& problem, const LinearSystem& system, Posterior& posterior) {
+  const std::vector<Boundaries> boundaries = count_boundaries(problem);
+  std::vector<Index> candidates;
+  for (const Child& child : problem.children) {
+    std::ranges::copy_if(child.get_columns(), std::back_inserter(candidates), [&](Index index) {
+      const Variable& variable = problem.variables[index];
+      const Fragment& fragment = problem.fragments[variable.fragment];
+      return variable.kind == VariableKind::kBusVoltage && boundaries[variable.fragment].count > 1 &&
+             fragment.has_voltage_reading && !fragment.has_frame;
+    });
+  }
+  if (candidates.empty()) return;
+  system.complete_row_covariances(posterior);
+  std::ranges::stable_sort(candidates, {}, [&](Index index) {
+    return std::fmin(posterior.covariances[index].compute_quadratic_form(to_vector(normalize(problem.values[index]))),
+                     kInfinity);
+  });
+  std::vector<bool> has_anchor(problem.fragments.size());
+  for (const Index index : candidates) {
+    Variable& variable = problem.variables[index];
+    variable.is_anchor |= !has_anchor[variable.fragment];
+    has_anchor[variable.fragment] = true;
+  }
+}
+
+// Whether the step of `posterior` is too small to need another linearization.
+bool is_linear_step(Problem& problem, const Partition& partition, Posterior posterior) {
+  std::vector<Complex> values = problem.values;
+  Relaxation relaxation;
+  const double distance = apply_step(problem, partition.roots, posterior, relaxation);
+  problem.values = std::move(values);
+  return distance < kLinearStep;
+}
+
+// Solves and reweights `problem` at its present linearization point. In the reduction tree, further sweeps follow
+// without an elimination, and `sweep` counts them. Returns whether the last one has changed a verdict or a weight.
+bool run_linear_sweeps(Problem& problem, const LinearSystem& system, Posterior& posterior, int& sweep) {
+  system.solve(problem, {}, Detail::kFaultTests, posterior);
+  if (!WeightUpdates::is_applicable(problem, system.get_partition())) return reweight_rows(problem, posterior);
+  WeightUpdates updates(problem, system, posterior);
+  for (; reweight_rows(problem, posterior); ++sweep) {
+    if (sweep + 1 == kSweepLimit || !is_linear_step(problem, system.get_partition(), posterior) ||
+        !updates.update_posterior(problem, posterior))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
@@ -344,14 +414,13 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   thread_local LinearSystem system;
   thread_local Posterior posterior;
   const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
-  const bool counts_drops = !problem.is_root && !problem.children.empty();
+  const bool counts_drops = !problem.is_above_feeders && !problem.children.empty();
   std::vector<Complex> linearization_point;
   Relaxation relaxation;
   prepare_sweeps(problem);
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
     system.eliminate(problem, partition);
-    system.solve(problem, {}, Detail::kFaultTests, posterior);
-    const bool has_changed = reweight_rows(problem, posterior);
+    const bool has_changed = run_linear_sweeps(problem, system, posterior, sweep);
     if (counts_drops) linearization_point = problem.values;
     const bool is_linear = apply_step(problem, partition->roots, posterior, relaxation) < kLinearStep;
     if (is_linear && !has_changed) break;
@@ -364,43 +433,16 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   }
   if (stop.stop_requested()) return;
   if (counts_drops) {
-    if (!problem.is_above_feeders) exempt_determined_ties(problem);
+    exempt_determined_ties(problem);
     system.complete_row_covariances(posterior);
     // A drop's weight depends on its current, and must be the one that `posterior` was computed with.
     problem.values.swap(linearization_point);
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
     problem.values.swap(linearization_point);
   }
+  if (problem.is_above_feeders && !problem.is_root) select_anchors(problem, system, posterior);
   cover_common_voltage_faults(problem, partition);
   if (problem.settings.is_repetition && !problem.is_root) problem.values = start_values;
-}
-
-void select_anchors(Problem& problem, const std::shared_ptr<const Partition>& partition) {
-  const std::vector<Boundaries> boundaries = count_boundaries(problem);
-  std::vector<Index> candidates;
-  for (const Child& child : problem.children) {
-    std::ranges::copy_if(child.get_columns(), std::back_inserter(candidates), [&](Index index) {
-      const Variable& variable = problem.variables[index];
-      const Fragment& fragment = problem.fragments[variable.fragment];
-      return variable.kind == VariableKind::kBusVoltage && boundaries[variable.fragment].count > 1 &&
-             fragment.has_voltage_reading && !fragment.has_frame;
-    });
-  }
-  if (candidates.empty()) return;
-  LinearSystem system;
-  Posterior posterior;
-  system.eliminate(problem, partition);
-  system.solve(problem, {}, Detail::kAll, posterior);
-  std::ranges::stable_sort(candidates, {}, [&](Index index) {
-    return std::fmin(posterior.covariances[index].compute_quadratic_form(to_vector(normalize(problem.values[index]))),
-                     kInfinity);
-  });
-  std::vector<bool> has_anchor(problem.fragments.size());
-  for (const Index index : candidates) {
-    Variable& variable = problem.variables[index];
-    variable.is_anchor |= !has_anchor[variable.fragment];
-    has_anchor[variable.fragment] = true;
-  }
 }
 
 void mark_frames(Problem& problem) {
@@ -443,6 +485,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
   }
   limit_deferred_pseudo_voltages(problem, candidates);
   limit_deferred_taps(problem, candidates);
+  limit_deferred_readings(problem, candidates);
   limit_deferred_flows(std::move(candidates), flow_limit);
   if (!problem.children.empty()) defer_voltages_at_taps(problem);
   defer_phasors_without_frame(problem);

@@ -1,12 +1,45 @@
 #include "estimation/linear/row_covariance.h"
 
+#include <ranges>
+
 #include "estimation/linear/panel.h"
 
 namespace gridse::estimation {
 namespace {
 
-// The first rows of a batch's blocks are the low half of a panel, and their second rows the high half.
-constexpr std::size_t kBatchSize = kRowPanelSize / 2;
+// One step of a forward substitution. `members` starts with the pivot. Returns the coefficients of the pivot's errors.
+template <typename Row>
+std::pair<Row, Row> substitute_pivot(Conditional<const double> conditional, std::span<const FrontMember> members,
+                                     MatrixView<double> coefficients) {
+  const double* const own = coefficients[kUnknownsPerVariable * members[0].variable];
+  const Row real = Row::load(own);
+  const Row imaginary = Row::load(own + kRowPanelSize) - real * conditional.get_imaginary_coefficient();
+  for (const double* entries = conditional.get_coefficients(0); const FrontMember& member : members.subspan(1)) {
+    double* const target = coefficients[kUnknownsPerVariable * member.variable];
+    (Row::load(target) - real * entries[0] - imaginary * entries[1]).store(target);
+    (Row::load(target + kRowPanelSize) - real * entries[2] - imaginary * entries[3]).store(target + kRowPanelSize);
+    entries += 2 * kUnknownsPerVariable;
+  }
+  return {real * conditional.get_error_sigmas()[0], imaginary * conditional.get_error_sigmas()[1]};
+}
+
+// One step of a backward substitution, with the pivot's own panels as its right sides.
+template <typename Row>
+void solve_pivot(Conditional<const double> conditional, std::span<const FrontMember> members,
+                 MatrixView<double> values) {
+  double* const own = values[kUnknownsPerVariable * members[0].variable];
+  Row real = Row::load(own);
+  Row imaginary = Row::load(own + kRowPanelSize);
+  for (const double* entries = conditional.get_coefficients(0); const FrontMember& member : members.subspan(1)) {
+    const Row first = Row::load(values[kUnknownsPerVariable * member.variable]);
+    const Row second = Row::load(values[(kUnknownsPerVariable * member.variable) + 1]);
+    real = real - (first * entries[0] + second * entries[2]);
+    imaginary = imaginary - (first * entries[1] + second * entries[3]);
+    entries += 2 * kUnknownsPerVariable;
+  }
+  (real - imaginary * conditional.get_imaginary_coefficient()).store(own);
+  imaginary.store(own + kRowPanelSize);
+}
 
 // `coefficients` has one panel per unknown, and is zero afterwards.
 template <std::size_t kLaneCount>
@@ -19,23 +52,12 @@ std::array<Matrix2, kBatchSize> substitute_forward(const Elimination& eliminatio
   for (const Index front : fronts) {
     const auto members = tree.get_members(tree.fronts[front]);
     for (std::size_t pivot = 0; pivot < tree.fronts[front].pivot_count; ++pivot) {
-      const auto conditional = elimination.get_conditional(members[pivot]);
-      double* const own = coefficients[kUnknownsPerVariable * members[pivot].variable];
-      const Row real = Row::load(own);
-      const Row imaginary = Row::load(own + kRowPanelSize) - real * conditional.get_imaginary_coefficient();
-      Row().store(own);
-      Row().store(own + kRowPanelSize);
-      const Row first_error = real * conditional.get_error_sigmas()[0];
-      const Row second_error = imaginary * conditional.get_error_sigmas()[1];
+      const auto [first_error, second_error] =
+          substitute_pivot<Row>(elimination.get_conditional(members[pivot]), members.subspan(pivot), coefficients);
+      Row().store(coefficients[kUnknownsPerVariable * members[pivot].variable]);
+      Row().store(coefficients[(kUnknownsPerVariable * members[pivot].variable) + 1]);
       squares = squares + first_error * first_error + second_error * second_error;
       products = products + first_error.low * first_error.high + second_error.low * second_error.high;
-      for (const double* entries = conditional.get_coefficients(0);
-           const FrontMember& member : members.subspan(pivot + 1)) {
-        double* const target = coefficients[kUnknownsPerVariable * member.variable];
-        (Row::load(target) - real * entries[0] - imaginary * entries[1]).store(target);
-        (Row::load(target + kRowPanelSize) - real * entries[2] - imaginary * entries[3]).store(target + kRowPanelSize);
-        entries += 2 * kUnknownsPerVariable;
-      }
     }
   }
   std::array<double, 3 * kBatchSize> sums{};
@@ -111,6 +133,28 @@ UninitializedVector<Matrix2> RowCovariances::compute_covariances(const Eliminati
     });
   }
   return result;
+}
+
+void multiply_by_covariance(const Elimination& elimination, MatrixView<double> columns) {
+  const EliminationTree& tree = elimination.get_tree();
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    using Row = Panel<kLaneCount, kRowPanelSize>;
+    for (const Front& front : tree.fronts) {
+      const auto members = tree.get_members(front);
+      for (std::size_t pivot = 0; pivot < front.pivot_count; ++pivot) {
+        const auto conditional = elimination.get_conditional(members[pivot]);
+        const auto [first_error, second_error] = substitute_pivot<Row>(conditional, members.subspan(pivot), columns);
+        double* const own = columns[kUnknownsPerVariable * members[pivot].variable];
+        (first_error * conditional.get_error_sigmas()[0]).store(own);
+        (second_error * conditional.get_error_sigmas()[1]).store(own + kRowPanelSize);
+      }
+    }
+    for (const Front& front : std::views::reverse(tree.fronts)) {
+      const auto members = tree.get_members(front);
+      for (std::size_t pivot = front.pivot_count; pivot-- > 0;)
+        solve_pivot<Row>(elimination.get_conditional(members[pivot]), members.subspan(pivot), columns);
+    }
+  });
 }
 
 }  // namespace gridse::estimation

@@ -8,6 +8,9 @@
 
 namespace gridse::estimation {
 
+// The first rows of a batch's blocks are the low half of a panel, and their second rows the high half.
+inline constexpr std::size_t kBatchSize = kRowPanelSize / 2;
+
 class RowCovariances {
  public:
   // `tree` has no border. `is_selected` is by block, and selects only blocks of two rows.
@@ -27,5 +30,9 @@ class RowCovariances {
   std::vector<std::pair<Index, Index>> entries_;
   IndexLists batch_fronts_;  // in postorder
 };
+
+// Multiplies `columns` from the left by the covariance of the solution. It has one panel for each unknown of the tree,
+// which has no border.
+void multiply_by_covariance(const Elimination& elimination, MatrixView<double> columns);
 
 }  // namespace gridse::estimation

@@ -8,6 +8,9 @@
 #include <map>
 
 #include "estimation/feeder_estimator.h"
+#include "estimation/level/level.h"
+#include "estimation/level/weight_updates.h"
+#include "estimation/linear/row_covariance.h"
 #include "estimation/substation_solver.h"
 #include "grid/planning/planner.h"
 #include "synthetic/generator/snapshot_generator.h"
@@ -49,6 +52,81 @@ TEST(ReductionTree, MatchesTheFlatSolveWhileFeedersAreStale) {
       ASSERT_NEAR(actual.magnitude_sigma, expected.magnitude_sigma, 0.1 * expected.magnitude_sigma) << variable.id;
     }
   }
+}
+
+// The factors of the substations of a generated network, in its first snapshot.
+class GroupFactors {
+ public:
+  explicit GroupFactors(const synthetic::GeneratorOptions& options) {
+    synthetic::SnapshotGenerator generator(options);
+    const grid::NetworkPlan plan = grid::plan_network(generator.get_network());
+    const auto readings = plan.split_readings(
+        grid::compute_snapshot_readings(grid::SensorCatalog(generator.get_network()),
+                                        generator.generate_snapshot(0).scenario.sensors, grid::UnlistedValues::kDrop));
+    std::map<Id, std::vector<const BorderFactor*>> substations;
+    for (std::size_t index = 0; const grid::PlannedFeeder& feeder : plan.feeders) {
+      substations[feeder.substation_id].push_back(&feeder_factors_.emplace_back(
+          get_border_factor(*FeederEstimator(feeder.plan).estimate_zones(readings[index++], {}))));
+    }
+    for (const auto& [id, members] : substations) {
+      PartitionCache partitions;
+      factors_.push_back(&groups_.emplace_back(members, partitions).get_factor());
+    }
+  }
+
+  [[nodiscard]] std::span<const BorderFactor* const> get_factors() const { return factors_; }
+
+ private:
+  std::deque<BorderFactor> feeder_factors_;
+  std::deque<Reduction> groups_;
+  std::vector<const BorderFactor*> factors_;
+};
+
+Posterior solve_problem(const Problem& problem, LinearSystem& system) {
+  Posterior posterior;
+  system.eliminate(problem, std::make_shared<const Partition>(problem, Scope::kLocal));
+  system.solve(problem, {}, Detail::kFaultTests, posterior);
+  return posterior;
+}
+
+void expect_equal_posteriors(const Problem& problem, const Posterior& actual, const Posterior& expected) {
+  for (std::size_t index = 0; index < problem.variables.size(); ++index)
+    ASSERT_LT(std::abs(to_complex(actual.steps[index] - expected.steps[index])), 1e-6) << index;
+  for (std::size_t index = 0; index < problem.rows.size(); ++index) {
+    const auto& [covariance, residual] = expected.rows[index];
+    for (int part = 0; part < 2 && is_tested_row(problem.rows[index]); ++part) {
+      const double variance = covariance(part, part);
+      ASSERT_NEAR(actual.rows[index].covariance(part, part), variance, 1e-6 * variance) << index;
+      ASSERT_NEAR(actual.rows[index].residual[part], residual[part], 1e-5 * std::sqrt(variance)) << index;
+    }
+  }
+}
+
+TEST(WeightUpdates, EqualAnotherEliminationAfterWeightsAndTargetsChange) {
+  const GroupFactors groups({.seed = 2, .scale = 2, .conditions = {synthetic::kFieldEffects}});
+  Problem problem = stack_factors(groups.get_factors());
+  problem.is_above_feeders = true;
+  prepare_sweeps(problem);
+  LinearSystem system;
+  Posterior posterior = solve_problem(problem, system);
+  ASSERT_TRUE(WeightUpdates::is_applicable(problem, system.get_partition()));
+  ASSERT_GT(std::ranges::count_if(problem.rows, is_tested_row), 4 * kBatchSize);
+  WeightUpdates updates(problem, system, posterior);
+
+  for (const std::size_t stride : {2, 3}) {
+    for (std::size_t index = 0; index < problem.rows.size(); index += stride) {
+      Row& row = problem.rows[index];
+      if (!row.is_flow() || !is_tested_row(row)) continue;
+      row.total_variance *= index % 4 < 2 ? 0.1 : 30;
+      if (index % 5 == 0) row.value *= 1.1;
+    }
+    ASSERT_TRUE(updates.update_posterior(problem, posterior));
+
+    LinearSystem other_system;
+    expect_equal_posteriors(problem, posterior, solve_problem(problem, other_system));
+  }
+  std::ranges::find_if_not(problem.rows, is_tested_row)->total_variance += 1;
+  EXPECT_FALSE(updates.update_posterior(problem, posterior));
 }
 
 }  // namespace
