@@ -17,8 +17,7 @@ using SharedPage = std::shared_ptr<LogPage>;
 // A block has about 30 kB, and 300 kB if all alarms of an area have cleared at once.
 constexpr std::size_t kBlocksPerRead = 32;
 
-void add_matching_alarms(std::string_view record, const LogQuery& query, LogPage& page) {
-  auto state = protocol::decode_record<AlarmState>(record);
+void add_matching_alarms(AlarmState state, const LogQuery& query, LogPage& page) {
   for (auto* list : {state.mutable_open_alarms(), state.mutable_cleared_alarms(), state.mutable_evicted_alarms()}) {
     for (Alarm& alarm : *list) {
       if (alarm.has_id() && alarm.raised_snapshot_id() <= query.to_ms && alarm.raised_snapshot_id() < query.before_ms &&
@@ -82,8 +81,12 @@ Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query, aggregates::Scru
     }
     const Future<SharedPage> etcd_page = reader_.bulk_tasks.run_task([query, read] {
       const auto page = std::make_shared<LogPage>();
-      for (const KeyValue& entry : read.ranges | std::views::take(2) | std::views::join) {
-        protocol::call_decoder([&] { add_matching_alarms(entry.value, query, *page); });
+      for (auto& [area, state] : decode_area_states(read.ranges.at(0), read.ranges.at(4))) {
+        add_matching_alarms(std::move(state), query, *page);
+      }
+      for (const KeyValue& entry : read.ranges.at(1)) {
+        protocol::call_decoder(
+            [&] { add_matching_alarms(protocol::decode_record<AlarmState>(entry.value), query, *page); });
       }
       sort_and_truncate(query.limit, *page);
       return page;
@@ -98,13 +101,13 @@ Future<SharedPage> AlarmLog::read_alarms(const LogQuery& query, aggregates::Scru
               etcd_page.then(std::bind_front(&AlarmLog::read_blocks, this, blocks, query, losses)));
         });
   };
+  const auto [states, acknowledgements] = make_area_reads(0);
   // One transaction sees each alarm exactly once, wherever it is.
   return run_transaction(reader_.environment,
-                         {.on_success = {protocol::make_prefix_range(kAreaKeyPrefix),
-                                         protocol::make_prefix_range(kEvictionKeyPrefix),
+                         {.on_success = {states, protocol::make_prefix_range(kEvictionKeyPrefix),
                                          protocol::make_prefix_range(protocol::kAlarmPagePrefix),
                                          protocol::make_prefix_range(protocol::kAcceptedLossKeyPrefix),
-                                         protocol::PutOperation{protocol::kBarrierKey}}})
+                                         acknowledgements, protocol::PutOperation{protocol::kBarrierKey}}})
       .then(read_records);
 }
 
@@ -117,7 +120,9 @@ Future<SharedPage> AlarmLog::read_blocks(const std::shared_ptr<Blocks>& blocks, 
   const auto decode_blocks = [this, query, page](const aggregates::BlockStore::References& references) {
     const auto add_alarms = [references, query, page](const protocol::BlobContents& contents) {
       for (std::size_t index = 0; index < contents.size(); ++index) {
-        add_matching_alarms(aggregates::require_content(contents, index, (*references)[index]), query, *page);
+        add_matching_alarms(
+            protocol::decode_record<AlarmState>(aggregates::require_content(contents, index, (*references)[index])),
+            query, *page);
       }
       sort_and_truncate(query.limit, *page);
       return page;

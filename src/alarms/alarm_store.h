@@ -2,6 +2,9 @@
 
 // The AlarmStates in etcd. Every write is a compare-and-swap, so an evaluation cannot overwrite an acknowledgement or a
 // newer evaluation. Each operation fails with UnavailableError if etcd does not answer.
+//
+// An acknowledgement is written under a small key of its own, because an area's state can have a megabyte. Each read
+// merges the two, so the next evaluation stores it in the state.
 
 #include <map>
 #include <set>
@@ -29,10 +32,18 @@ std::string get_eviction_key(std::int64_t area, std::int64_t snapshot_id);
 // By area.
 using AreaStates = std::map<std::int64_t, AlarmState>;
 
+// Returns the two reads of the areas from `first_area` on, whose results decode_area_states takes.
+std::array<protocol::RangeOperation, 2> make_area_reads(std::int64_t first_area);
+AreaStates decode_area_states(const std::vector<protocol::KeyValue>& states,
+                              const std::vector<protocol::KeyValue>& acknowledgements);
+
 struct StoredState {
-  // Has the current settings.
+  // Has the current settings and acknowledgements.
   AlarmState state;
   std::int64_t revision = 0;
+  // Of an area. Its `open_alarms` are the acknowledgements that the area's key lacks.
+  AlarmState acknowledgements;
+  std::int64_t acknowledgement_revision = 0;
   // The end of the commit log at the time of the read; 0 if the log is empty.
   std::int64_t decided_snapshot_id = 0;
 };
@@ -75,18 +86,36 @@ class AlarmStore {
   // and fails with UnavailableError if there has been another evaluation. The same transaction stores the evicted
   // alarms under their own key. Returns the stored state, which lacks them.
   Future<AlarmState> store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state);
+  // `acknowledgement` has only the ID, the author and the time. Returns the alarm with its first acknowledgement once
+  // that is durable, or std::nullopt if it is not listed.
+  Future<std::optional<Alarm>> acknowledge_alarm(const Alarm& acknowledgement);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
   // throws or changes nothing, nothing is written. Otherwise `operations` are applied with the write. The updates of
   // one store run in sequence, so that they do not conflict with each other.
   Future<AlarmState> update_state(const std::string& key, Update update, Operations operations = {});
 
  private:
-  // Returns false if the stored state's revision is not `revision`.
-  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state, Operations operations);
+  using SharedState = std::shared_ptr<const AlarmState>;
+
+  // Those of one area that wait for the same write.
+  struct AcknowledgementBatch {
+    AlarmState acknowledgements;
+    Future<SharedState> result;
+  };
+
+  // Starts `write` when the earlier ones have ended.
+  template <typename Write>
+  std::invoke_result_t<Write> run_in_sequence(Write write);
+  Future<SharedState> store_acknowledgements(std::int64_t area, const AlarmState& acknowledgements,
+                                             int remaining_attempt_count);
+  // Returns false if the state has changed since `stored` was read.
+  Future<bool> replace_state(const std::string& key, const StoredState& stored, AlarmState state,
+                             Operations operations);
   Future<AlarmState> apply_update(const std::string& key, const Update& update, const Operations& operations,
                                   int remaining_attempt_count);
 
   protocol::Environment& environment_;
+  std::map<std::int64_t, AcknowledgementBatch> waiting_batches_;
   Future<std::monostate> last_update_{std::monostate()};
 };
 

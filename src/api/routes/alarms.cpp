@@ -65,14 +65,6 @@ std::map<std::int64_t, Alarm*, std::greater<>> index_alarms(AlarmState& state) {
   return index;
 }
 
-Alarm& get_alarm(AlarmState& state, std::int64_t alarm_id) {
-  const auto index = index_alarms(state);
-  if (!index.contains(alarm_id)) {
-    throw protocol::NotFoundError(fmt::format("alarm {} does not exist, or is no longer listed", alarm_id));
-  }
-  return *index.at(alarm_id);
-}
-
 Json describe_unevaluated_range(const AlarmState& state) {
   return make_nullable(state.last_unevaluated_snapshot_id() != 0,
                        {{"first_snapshot_id", state.first_unevaluated_snapshot_id()},
@@ -195,16 +187,15 @@ Future<net::HttpResponse> get_alarm_log(Services& services, const Request& reque
 
 Future<net::HttpResponse> post_acknowledgement(Services& services, const Request& request) {
   const std::int64_t alarm_id = request.find_integer("alarm_id").value();
-  const auto acknowledge_alarm = [alarm_id, author = request.client_name,
-                                  time_ms = services.reader.environment.get_wall_time_ms()](AlarmState& state) {
-    if (Alarm& alarm = get_alarm(state, alarm_id); !alarm.has_acknowledged_by()) {
-      alarm.set_acknowledged_by(author);
-      alarm.set_acknowledged_time_ms(time_ms);
+  Alarm acknowledgement;
+  acknowledgement.set_id(alarm_id);
+  acknowledgement.set_acknowledged_by(request.client_name);
+  acknowledgement.set_acknowledged_time_ms(services.reader.environment.get_wall_time_ms());
+  return services.alarm_store.acknowledge_alarm(acknowledgement).then([alarm_id](const std::optional<Alarm>& alarm) {
+    if (!alarm) {
+      throw protocol::NotFoundError(fmt::format("alarm {} does not exist, or is no longer listed", alarm_id));
     }
-  };
-  const std::string key = alarms::get_area_key(alarm_id / alarms::kAlarmIdsPerArea);
-  return services.alarm_store.update_state(key, acknowledge_alarm).then([alarm_id](AlarmState state) {
-    return make_json_response(describe_alarm(get_alarm(state, alarm_id)));
+    return make_json_response(describe_alarm(*alarm));
   });
 }
 

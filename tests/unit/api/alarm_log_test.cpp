@@ -152,6 +152,49 @@ TEST_F(AlarmLogTest, AcknowledgementDuringTheEvictingEvaluationIsKept) {
   EXPECT_THAT(get_json("/v1/alarms").at("alarms"), testing::IsEmpty());
 }
 
+TEST_F(AlarmLogTest, AcknowledgementsWriteLessThanTheStateAndAreAllListed) {
+  start_services(network.get_network());
+  constexpr std::int64_t kArea = 5;
+  constexpr int kAlarmCount = 50;
+  alarms::AlarmStore store(simulation.start_node("gateway-1"));
+  AlarmState state;
+  state.set_is_retired(true);
+  for (int index = 1; index <= kAlarmCount; ++index) {
+    state.set_last_alarm_id((kArea * alarms::kAlarmIdsPerArea) + index);
+    Alarm& alarm = *state.add_cleared_alarms() = make_alarm(state.last_alarm_id(), 1000, 2000);
+    alarm.mutable_element_ids()->Resize(1000, index);
+  }
+  wait_for_result(store.store_evaluation(kArea, {}, state));
+  const auto read_state = [&] {
+    return wait_for_result(store.read_state(alarms::get_area_key(kArea), alarms::Consistency::kLinearizable));
+  };
+  const alarms::StoredState unacknowledged = read_state();
+  std::size_t written_byte_count = 0;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto& sender, const protocol::Transaction& write) {
+    for (const protocol::Operation& operation : write.on_success) {
+      const auto* put = std::get_if<protocol::PutOperation>(&operation);
+      written_byte_count += put != nullptr && sender == "gateway-0" ? put->value.size() : 0;
+    }
+    return protocol::FaultModel::TransactionDelays();
+  };
+
+  Json::array_t acknowledged;
+  for (const Alarm& alarm : state.cleared_alarms() | std::views::reverse) {
+    acknowledged.push_back(post_body(fmt::format("/v1/alarms/{}/acknowledgement", alarm.id()), "").parse_body());
+    EXPECT_EQ(acknowledged.back().at("acknowledged"), true);
+  }
+  EXPECT_LT(written_byte_count, state.ByteSizeLong());
+  // An evaluation that has read the state before them neither conflicts with them nor removes them.
+  wait_for_result(store.store_evaluation(kArea, unacknowledged, state));
+  EXPECT_EQ(get_json("/v1/alarms").at("alarms"), acknowledged);
+  EXPECT_EQ(read_log(), acknowledged);
+
+  const alarms::StoredState merged = read_state();
+  wait_for_result(store.store_evaluation(kArea, merged, merged.state));
+  EXPECT_EQ(read_state().acknowledgements.open_alarms_size(), 0);
+  EXPECT_EQ(read_log(), acknowledged);
+}
+
 TEST_F(AlarmLogTest, RangesAndPagesEqualAScanOfAllAlarms) {
   start_services(network.get_network());
   start_archiver();
