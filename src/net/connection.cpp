@@ -338,13 +338,15 @@ void Connection::set_reading_paused(bool is_paused) {
   socket_->start_read();
 }
 
-void Connection::move_to_loop_thread() {
-  if (socket_->io_context == &socket_->loop_context || socket_->is_writing || is_closed()) {
+void Connection::move_to_thread(std::optional<std::size_t> io_thread_index) {
+  asio::io_context& context =
+      io_thread_index ? socket_->event_loop.get_io_thread_context(*io_thread_index) : socket_->loop_context;
+  if (socket_->io_context == &context || socket_->is_writing || is_closed()) {
     return;
   }
   const tcp protocol = socket_->tcp_socket.local_endpoint().protocol();
-  socket_->tcp_socket = tcp::socket(socket_->loop_context, protocol, socket_->tcp_socket.release());
-  socket_->io_context = &socket_->loop_context;
+  socket_->tcp_socket = tcp::socket(context, protocol, socket_->tcp_socket.release());
+  socket_->io_context = &context;
 }
 
 void Connection::shut_down_sending() {

@@ -52,8 +52,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // probe, within `timeout`.
   void set_acknowledgement_timeout(Duration timeout);
   void set_reading_paused(bool is_paused);
-  // Call it in handle_data. Ends the use of an I/O thread, unless a write is pending.
-  void move_to_loop_thread();
+  // Call it in handle_data. Continues on that I/O thread of the loop, or on the loop's own thread, unless a write is
+  // pending.
+  void move_to_thread(std::optional<std::size_t> io_thread_index);
   // Sends the end of the stream. Reading continues.
   void shut_down_sending();
 

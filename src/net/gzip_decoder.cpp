@@ -1,40 +1,43 @@
 #include "net/gzip_decoder.h"
 
+#include <zlib.h>
+
+#include <algorithm>
+#include <memory>
 #include <new>
 
 namespace gridse::net {
 namespace {
 
 constexpr int kGzipWindowBits = MAX_WBITS + 16;
-constexpr uInt kOutputBlockBytes = 64 << 10;
+constexpr std::size_t kBlockBytes = 64 << 10;
 
 }  // namespace
 
-GzipDecoder::GzipDecoder() {
-  if (inflateInit2(&stream_, kGzipWindowBits) != Z_OK) {
+std::optional<std::string> decompress_gzip(std::string input, std::size_t max_output_bytes) {
+  z_stream stream{};
+  if (inflateInit2(&stream, kGzipWindowBits) != Z_OK) {
     throw std::bad_alloc();
   }
-}
-
-GzipDecoder::~GzipDecoder() { inflateEnd(&stream_); }
-
-bool GzipDecoder::decode_input(std::string input, std::size_t max_output_bytes, std::string& output) {
-  stream_.next_in = reinterpret_cast<Bytef*>(input.data());
-  stream_.avail_in = static_cast<uInt>(input.size());
+  const std::unique_ptr<z_stream, decltype(&inflateEnd)> stream_owner(&stream, inflateEnd);
+  std::string output;
+  int status = Z_OK;
   // zlib may hold back output when the input is used up, but not after a member's checksum.
-  while (stream_.avail_in > 0 && output.size() <= max_output_bytes) {
-    const std::size_t offset = output.size();
-    output.resize(offset + kOutputBlockBytes);
-    stream_.next_out = reinterpret_cast<Bytef*>(&output[offset]);
-    stream_.avail_out = kOutputBlockBytes;
-    const int status = inflate(&stream_, Z_NO_FLUSH);
-    output.erase(output.size() - stream_.avail_out);
-    is_complete_ = status == Z_STREAM_END;
-    if ((is_complete_ ? inflateReset(&stream_) : status) != Z_OK) {
-      return false;
+  for (std::size_t input_offset = 0; input_offset < input.size() && output.size() <= max_output_bytes;) {
+    const std::size_t input_bytes = std::min(input.size() - input_offset, kBlockBytes);
+    output.resize(output.size() + kBlockBytes);
+    stream.next_in = reinterpret_cast<Bytef*>(&input[input_offset]);
+    stream.avail_in = static_cast<uInt>(input_bytes);
+    stream.next_out = reinterpret_cast<Bytef*>(&output[output.size() - kBlockBytes]);
+    stream.avail_out = kBlockBytes;
+    status = inflate(&stream, Z_NO_FLUSH);
+    input_offset += input_bytes - stream.avail_in;
+    output.erase(output.size() - stream.avail_out);
+    if ((status == Z_STREAM_END ? inflateReset(&stream) : status) != Z_OK) {
+      return std::nullopt;
     }
   }
-  return true;
+  return status == Z_STREAM_END || output.size() > max_output_bytes ? std::optional(std::move(output)) : std::nullopt;
 }
 
 }  // namespace gridse::net

@@ -8,8 +8,6 @@
 #include <nlohmann/json.hpp>
 #include <type_traits>
 
-#include "net/gzip_decoder.h"
-
 namespace gridse::net {
 namespace {
 
@@ -43,32 +41,14 @@ template <typename Message>
 struct HttpParser<Message>::State {
   using Parser = http::parser<std::is_same_v<Message, HttpRequest>, http::string_body>;
 
-  [[nodiscard]] std::string& get_parsed_body() {
+  [[nodiscard]] std::string& get_body() {
     auto& message = parser->get();
     return message.body();
   }
 
-  [[nodiscard]] std::string& get_body() { return decoder ? decoded_body : get_parsed_body(); }
-
-  ParseStatus decode_parsed_body() {
-    if (!decoder->decode_input(std::exchange(get_parsed_body(), {}), max_body_bytes, decoded_body)) {
-      return ParseStatus::kInvalidGzip;
-    }
-    if (decoded_body.size() > max_body_bytes) {
-      return ParseStatus::kBodyTooLarge;
-    }
-    if (!parser->is_done()) {
-      return ParseStatus::kIncomplete;
-    }
-    return decoder->is_complete() ? ParseStatus::kMessageComplete : ParseStatus::kInvalidGzip;
-  }
-
   std::unique_ptr<Parser> parser;
-  std::unique_ptr<GzipDecoder> decoder;  // Null unless the body is compressed.
-  std::string decoded_body;
   std::string input;
   std::size_t max_header_bytes = 0;
-  std::size_t max_body_bytes = 0;
   std::size_t header_bytes = 0;  // Beast applies its own limit to each call, not to the message.
 };
 
@@ -86,8 +66,6 @@ void HttpParser<Message>::start_message(std::size_t max_body_bytes, bool skip_bo
   state_->parser->header_limit(static_cast<std::uint32_t>(state_->max_header_bytes));
   state_->parser->body_limit(max_body_bytes);
   state_->parser->skip(skip_body);
-  state_->decoder.reset();
-  state_->max_body_bytes = max_body_bytes;
   state_->header_bytes = 0;
 }
 
@@ -98,7 +76,7 @@ void HttpParser<Message>::append_input(std::string_view data) {
 
 template <typename Message>
 ParseStatus HttpParser<Message>::parse_input() {
-  auto& [parser, decoder, decoded_body, input, max_header_bytes, max_body_bytes, header_bytes] = *state_;
+  auto& [parser, input, max_header_bytes, header_bytes] = *state_;
   const bool is_in_body = parser->is_header_done();
   boost::system::error_code error;
   if (!parser->is_done() && !input.empty()) {
@@ -117,9 +95,6 @@ ParseStatus HttpParser<Message>::parse_input() {
   }
   if (!is_in_body && parser->is_header_done()) {
     return ParseStatus::kHeadersComplete;
-  }
-  if (decoder) {
-    return state_->decode_parsed_body();
   }
   return parser->is_done() ? ParseStatus::kMessageComplete : ParseStatus::kIncomplete;
 }
@@ -143,13 +118,7 @@ Message HttpParser<Message>::get_head() const {
 template <typename Message>
 bool HttpParser<Message>::limit_body(std::size_t max_body_bytes) {
   state_->parser->body_limit(max_body_bytes);
-  state_->max_body_bytes = max_body_bytes;
   return state_->parser->content_length().value_or(0) <= max_body_bytes;
-}
-
-template <typename Message>
-void HttpParser<Message>::decompress_body() {
-  state_->decoder = std::make_unique<GzipDecoder>();
 }
 
 template <typename Message>

@@ -18,7 +18,6 @@ enum class ParseStatus : std::uint8_t {
   kMessageComplete,
   kHeadersTooLarge,
   kBodyTooLarge,
-  kInvalidGzip,
   kMalformed,
 };
 
@@ -38,8 +37,6 @@ class HttpParser {
   [[nodiscard]] Message get_head() const;
   // Replaces the limit of start_message. Returns false if the declared Content-Length exceeds it.
   [[nodiscard]] bool limit_body(std::size_t max_body_bytes);
-  // Decompresses the current message's body as gzip. The limit then applies to both of its sizes.
-  void decompress_body();
   // Returns the part of the body that was parsed since the previous call.
   std::string take_body();
   [[nodiscard]] std::size_t get_body_bytes() const;

@@ -23,6 +23,9 @@ using Clock = std::chrono::steady_clock;
 // of immediate retries.
 constexpr std::chrono::seconds kRetryDelay{1};
 
+// A smaller exchange takes less time than the four thread switches of an I/O thread.
+constexpr std::size_t kBulkRequestBytes = std::size_t{32} << 10;
+
 // Other values are ignored, because some clients put a character set into Content-Encoding.
 constexpr std::array<std::string_view, 4> kUnsupportedEncodings = {"br", "compress", "deflate", "zstd"};
 
@@ -43,6 +46,7 @@ struct ServerContext {
   // Of the incomplete bodies, by the quota of their requests.
   std::map<const RequestQuota*, std::size_t> request_buffer_bytes;
   std::size_t response_buffer_bytes = 0;
+  std::size_t bulk_session_count = 0;
   // The number of times that each unsent response body is queued.
   std::unordered_map<SharedBytes, int> unsent_body_counts;
 };
@@ -138,6 +142,7 @@ class Session : public Connection {
   void wait_for_request() {
     phase_ = Phase::kIdle;
     is_head_ = false;
+    is_compressed_ = false;
     allowed_origin_.clear();
     server_->sessions.splice(server_->sessions.end(), server_->sessions, position_);
     parser_.start_message(std::numeric_limits<std::size_t>::max());  // admit_request sets the limit.
@@ -162,9 +167,8 @@ class Session : public Connection {
     if (phase_ == Phase::kClosing) {
       return;
     }
-    // A small exchange takes less time than the four thread switches of an I/O thread.
     if (has_priority_ && !data.empty()) {
-      move_to_loop_thread();
+      move_to_thread(bulk_thread_index_);
     }
     parser_.append_input(data);
     if (phase_ == Phase::kIdle && parser_.get_unparsed_bytes() > 0) {
@@ -184,7 +188,7 @@ class Session : public Connection {
           handle_headers();
           break;
         case ParseStatus::kMessageComplete:
-          dispatch_request();
+          complete_request();
           break;
         case ParseStatus::kHeadersTooLarge:
           reject_request(make_problem_response(
@@ -192,9 +196,6 @@ class Session : public Connection {
           break;
         case ParseStatus::kBodyTooLarge:
           reject_oversized_body();
-          break;
-        case ParseStatus::kInvalidGzip:
-          reject_request(make_problem_response(400, "Content-Encoding is gzip, but the body is invalid or truncated"));
           break;
         case ParseStatus::kMalformed:
           reject_request(make_problem_response(400, "the request is not valid HTTP/1.1"));
@@ -299,15 +300,56 @@ class Session : public Connection {
       reject_request(std::move(refusal));
       return;
     }
-    if (is_encoding("gzip") || is_encoding("x-gzip")) {
-      parser_.decompress_body();
-    }
+    is_compressed_ = is_encoding("gzip") || is_encoding("x-gzip");
     if (parser_.is_version_1_1() && iequals(find_header(request_.headers, "Expect").value_or(""), "100-continue")) {
       write({format_response_head(100, {})});
     }
   }
 
-  void dispatch_request();
+  // A source sends similar requests in each snapshot, so the first large one decides.
+  void select_bulk_thread() {
+    const std::size_t thread_count = options_.io_thread_count / 2;
+    if (has_priority_ && !bulk_thread_index_ && thread_count > 0 && parser_.get_body_bytes() >= kBulkRequestBytes) {
+      bulk_thread_index_ = options_.io_thread_count + (server_->bulk_session_count++ % thread_count);
+    }
+  }
+
+  void complete_request() {
+    phase_ = Phase::kHandling;
+    cancel_timeout();
+    select_bulk_thread();
+    if (is_compressed_) {
+      decompress_body(finish_request());
+    } else {
+      dispatch_request(finish_request());
+    }
+  }
+
+  // A kilobyte can expand to a megabyte, so a client could otherwise occupy the loop's thread at almost no cost.
+  void decompress_body(std::string compressed) {
+    const std::weak_ptr session = std::static_pointer_cast<Session>(shared_from_this());
+    const auto result = std::make_shared<std::optional<std::string>>();
+    auto task = [session, result, compressed = std::move(compressed), limit = max_body_bytes_]() mutable {
+      *result = session.expired() ? std::nullopt : decompress_gzip(std::move(compressed), limit);
+    };
+    options_.run_task(has_priority_, std::move(task), [session, result] {
+      if (const auto self = session.lock(); self && !self->is_closed()) {
+        self->handle_decompressed_body(std::move(*result));
+      }
+    });
+  }
+
+  void handle_decompressed_body(std::optional<std::string> body) {
+    if (!body) {
+      reject_request(make_problem_response(400, "Content-Encoding is gzip, but the body is invalid or truncated"));
+    } else if (body->size() > max_body_bytes_) {
+      reject_oversized_body();
+    } else {
+      dispatch_request(std::move(*body));
+    }
+  }
+
+  void dispatch_request(std::string body);
 
   // Ends the reading of a request, and returns as much of its body as has arrived.
   std::string finish_request() {
@@ -470,8 +512,10 @@ class Session : public Connection {
   std::size_t request_buffer_bytes_ = 0;
   std::vector<SharedBytes> unsent_bodies_;
   Phase phase_ = Phase::kIdle;
+  std::optional<std::size_t> bulk_thread_index_;
   bool has_priority_ = false;
   bool is_head_ = false;
+  bool is_compressed_ = false;
   bool is_keep_alive_ = false;
   bool is_detached_ = false;
   std::function<void()> on_close_;
@@ -527,10 +571,8 @@ class SessionResponder : public HttpResponder {
   Phase phase_ = Phase::kUnanswered;
 };
 
-void Session::dispatch_request() {
-  phase_ = Phase::kHandling;
-  cancel_timeout();
-  request_.body = share_bytes(finish_request());
+void Session::dispatch_request(std::string body) {
+  request_.body = share_bytes(std::move(body));
   if (has_gzip_signature(*request_.body)) {
     send_response(
         make_problem_response(400, "the body is gzip data, which requires the header Content-Encoding: gzip"));

@@ -41,9 +41,10 @@ using HttpHandler = std::function<void(HttpRequest, std::shared_ptr<HttpResponde
 
 // The limits that apply to one request.
 struct HttpAdmission {
-  std::size_t max_body_bytes = 0;  // 413 above it.
+  std::size_t max_body_bytes = 0;  // 413 above it, before or after decompression.
   RequestQuota* quota = nullptr;   // 429 above it. The request is in progress until its response is sent.
-  // Its connection is among the last to be closed at `max_connections`, and moves from its I/O thread to the loop's.
+  // Its connection is among the last to be closed at `max_connections`, and shares no I/O thread with those without
+  // priority.
   bool has_priority = false;
   // Counts the same requests while it can, but only until their handlers end, and admits one that `quota` refuses.
   RequestQuota* reserve = nullptr;
@@ -53,7 +54,9 @@ using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
 struct HttpServerOptions {
   Address address;  // Port 0 selects a free port.
   std::optional<TlsFiles> tls;
-  std::size_t io_thread_count = 0;  // For socket operations and TLS. Handlers always run on the loop's thread.
+  // For socket operations and TLS. Half as many more serve the large requests with priority. Handlers always run on the
+  // loop's thread.
+  std::size_t io_thread_count = 0;
   std::size_t max_header_bytes = std::size_t{16} << 10;  // 431 above it.
   // Above it, the longest idle connection is closed, else one with an unsent response, else the new one.
   std::size_t max_connections = 8192;
@@ -73,6 +76,13 @@ struct HttpServerOptions {
   // Called before the body is read, with an empty body, so that a refused request costs no buffer.
   std::function<HttpAdmissionOrRefusal(const HttpRequest&)> check_headers = [](const HttpRequest&) {
     return HttpAdmission();
+  };
+  // Runs `task`, which decompresses a request body, on another thread, and then `completion` on the loop's.
+  using Callback = std::function<void()>;
+  std::function<void(bool has_priority, Callback task, Callback completion)> run_task = [](bool, const Callback& task,
+                                                                                           const Callback& completion) {
+    task();
+    completion();
   };
 };
 

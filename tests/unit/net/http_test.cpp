@@ -88,6 +88,37 @@ TEST_P(HttpTest, EchoesBodiesOfAnySize) {
   }
 }
 
+TEST_P(HttpTest, ConnectionWithPriorityServesSmallAndLargeRequestsInTurn) {
+  admission_ = HttpAdmission{.max_body_bytes = 10'000'000, .has_priority = true};
+  start_server();
+  for (const std::size_t size : {1, 2, 100'000, 3, 5'000'000, 0, 100'000}) {
+    const std::string body = generate_random_bytes(size);
+    EXPECT_TRUE(*post_body(body).response.value().body == body) << size;
+  }
+}
+
+TEST_P(HttpTest, DecompressesABodyInATaskWhileItServesOtherRequests) {
+  std::vector<HttpServerOptions::Callback> steps;
+  start_server({.run_task = [&steps](bool, const auto& task, const auto& completion) { steps = {task, completion}; }});
+  const std::string body("\x1f\x8b\x08\0\0\0\0\0\x02\x03\x4b\x4c\x4a\x06\0\xc2\x41\x24\x35\x03\0\0\0", 23);
+  const std::string request = "POST / HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 23\r\n\r\n" + body;
+  const auto client = send_raw_bytes(port_, request + "POST / HTTP/1.0\r\nContent-Length: 5\r\n\r\nplain");
+  run_until([&] { return !steps.empty(); });
+  EXPECT_EQ(*post_body("other").response.value().body, "other");
+  EXPECT_EQ(client->received, "");
+
+  for (const HttpServerOptions::Callback& step : std::exchange(steps, {})) step();
+  run_until([&] { return client->is_closed(); });
+  EXPECT_THAT(client->received, ContainsRegex("^HTTP/1.1 200.*abcHTTP/1.1 200.*plain$"));
+
+  const auto abandoned = send_raw_bytes(port_, request);
+  run_until([&] { return !steps.empty(); });
+  server_.reset();
+  for (const HttpServerOptions::Callback& step : steps) step();
+  run_until([&] { return abandoned->is_closed(); });
+  EXPECT_EQ(abandoned->received, "");
+}
+
 TEST_P(HttpTest, RetriesOnPooledConnectionThatServerClosed) {
   start_server();
   ASSERT_TRUE(post_body("a").response);
