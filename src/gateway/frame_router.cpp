@@ -11,7 +11,7 @@ namespace gridse::protocol {
 namespace {
 
 // A task sends one message per worker, so this trades the number of messages against parallelism.
-constexpr std::ptrdiff_t kFramesPerSlicingTask = 16;
+constexpr std::ptrdiff_t kMinFramesPerSlicingTask = 16;
 
 // By snapshot ID and worker.
 using SliceMessages = std::map<std::pair<SnapshotId, std::string>, Envelope>;
@@ -22,8 +22,9 @@ std::size_t count_bytes(const Frame& frame) {
 
 void add_slices(const SlicingJob& job, TopologyVersion model_version, Index area_count, SliceMessages& messages) {
   const Frame& frame = *job.frame;
+  const FrameIndex readings(frame.readings);
   for (const SlicingJob::Delivery& delivery : job.deliveries) {
-    Slice slice = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
+    Slice slice = delivery.routes->extract_slice(frame.catalog_stream, readings);
     slice.set_stream(frame.stream);
     slice.set_frame_digest(frame.digest);
     FeederLayout feeder = *delivery.feeder;
@@ -48,7 +49,7 @@ void add_slices(const SlicingJob& job, TopologyVersion model_version, Index area
 
 FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
                          Index area, std::shared_ptr<const Directory> directory,
-                         std::shared_ptr<const grid::SensorCatalog> catalog)
+                         std::shared_ptr<const grid::FrameCatalog> catalog)
     : environment_(environment),
       view_(view),
       model_version_(model_version),
@@ -270,8 +271,10 @@ void FrameRouter::route_frame(FrameState& state) {
 }
 
 void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
+  const std::ptrdiff_t frames_per_task =
+      std::max(kMinFramesPerSlicingTask, std::ssize(jobs) / environment_.get_core_count());
   for (auto first = jobs.begin(); first != jobs.end();) {
-    const SlicingJobs batch(first, std::ranges::next(first, kFramesPerSlicingTask, jobs.end()));
+    const SlicingJobs batch(first, std::ranges::next(first, frames_per_task, jobs.end()));
     first += std::ssize(batch);
     run_task(
         environment_,

@@ -46,7 +46,7 @@ using SlicingJobs = std::vector<std::shared_ptr<const SlicingJob>>;
 class FrameRouter {
  public:
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
-              std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::SensorCatalog> catalog);
+              std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::FrameCatalog> catalog);
 
   // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream. A new frame waits for
   // release_frames.

@@ -37,7 +37,7 @@ void FreezeExchange::handle_message(const std::string& sender, const Envelope& m
                                      .longest_repeat_count = entry.longest_repeat_count(),
                                      .value_count = static_cast<std::uint8_t>(entry.value_count()),
                                      .is_frozen = entry.is_frozen()};
-    detector_.adopt_value(area_.catalog->get_reading_entry(entry.sensor()).stream, overdue);
+    detector_.adopt_value(area_.catalog->get_reading_member(entry.sensor()).stream, overdue);
     // This gateway may be the only one to receive the value that ends the verdict, and then has to delete it.
     if (overdue.is_frozen) {
       store_.add_verdict(overdue);
@@ -76,15 +76,15 @@ void FreezeExchange::continue_histories(const std::vector<const FreezeExchange*>
 // After a change between a balanced and a per-phase model the values differ, but the history still shows that the
 // sensor is no constant one.
 void FreezeExchange::copy_histories(const FreezeExchange& source) {
-  const grid::SensorCatalog& source_catalog = *source.area_.catalog;
+  const grid::FrameCatalog& source_catalog = *source.area_.catalog;
   const Index source_stride = source_catalog.get_readings_per_sensor();
   bool shares_sensor = false;
-  for (Index sensor = 0; sensor < source_catalog.get_entries().size(); ++sensor) {
-    const grid::SensorCatalog::Entry& entry = source_catalog.get_entries()[sensor];
-    const std::optional<Index> first_reading = area_.find_reading(source.area_.model_version, entry.sensor.id, 0);
+  for (Index sensor = 0; sensor < source_catalog.get_members().size(); ++sensor) {
+    const grid::FrameCatalog::Member& member = source_catalog.get_members()[sensor];
+    const std::optional<Index> first_reading = area_.find_reading(source.area_.model_version, member.id, 0);
     for (Index offset = 0; first_reading && offset < area_.catalog->get_readings_per_sensor(); ++offset) {
-      detector_.copy_history(source.detector_, entry.stream, (source_stride * sensor) + (offset % source_stride),
-                             area_.catalog->get_reading_entry(*first_reading).stream, *first_reading + offset);
+      detector_.copy_history(source.detector_, member.stream, (source_stride * sensor) + (offset % source_stride),
+                             area_.catalog->get_reading_member(*first_reading).stream, *first_reading + offset);
       shares_sensor = true;
     }
   }

@@ -24,8 +24,11 @@ namespace {
 constexpr std::size_t kFrameByteLimit = 512'000'000;
 // With more bodies than this waiting, one whose snapshot has expired is discarded without validation.
 constexpr std::size_t kDecodeBacklogThreshold = 8;
-// A task decodes bodies up to this total size, because a typical frame takes less time than a thread switch.
+// A task decodes bodies of at least this total size, because a typical frame takes less time than a thread switch.
 constexpr std::size_t kDecodeTaskBytes = 65'536;
+// A factor names its frames too, so the notices of a burst are not on the critical path. This is well below the time
+// that a reduction tree takes, so a conflict is still known before the commit.
+constexpr Duration kBurstNoticeLinger{20};
 constexpr const char* kNoCoordinatorReason = "no coordinator answers";
 constexpr const char* kNoModelReason = "the gateway is loading the network model";
 
@@ -60,7 +63,7 @@ std::optional<std::span<const Id>> find_removed_sensor_ids(const ModelActivation
   return std::span(changed->removed_sensor_ids().data(), changed->removed_sensor_ids().size());
 }
 
-FrameOrRefusal decode_body(const Directory& directory, const grid::SensorCatalog& catalog,
+FrameOrRefusal decode_body(const Directory& directory, const grid::FrameCatalog& catalog,
                            const ModelActivation& activation, const ModelMappings& mappings,
                            const Submission& submission) {
   const auto& [snapshot_id, stream, body, model_version, callback] = submission;
@@ -346,10 +349,8 @@ class GatewayIngest final : public Ingest {
 
   void decode_submission(const Submission& submission) {
     const SnapshotId snapshot_id = submission.snapshot_id;
-    const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
-    const std::shared_ptr<const ModelMappings> mappings =
-        model != nullptr ? routers_.find_mappings(model->version) : nullptr;
-    if (!mappings || is_awaiting_frozen_readings() || !model->freezes->is_loaded()) {
+    const AreaModel* model = find_ready_model(submission);
+    if (model == nullptr) {
       wait_for_model(submission);
       return;
     }
@@ -358,25 +359,28 @@ class GatewayIngest final : public Ingest {
                                      fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
       return;
     }
-    decode_jobs_.add_item(
-        {submission, model->version,
-         [directory = model->directory, catalog = model->catalog, activation = model->activation, mappings,
-          body_version = submission.model_version, &expired_id = expired_snapshot_id_, snapshot_id,
-          stream = submission.stream, body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
-           return has_backlog && snapshot_id <= expired_id ? make_late_result(snapshot_id)
-                                                           : decode_body(*directory, *catalog, *activation, *mappings,
-                                                                         {snapshot_id, stream, body, body_version});
-         }});
+    decode_jobs_.add_item({submission, model->version,
+                           [directory = model->directory, catalog = model->catalog, activation = model->activation,
+                            mappings = routers_.find_mappings(model->version), body_version = submission.model_version,
+                            &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream,
+                            body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+                             return has_backlog && snapshot_id <= expired_id
+                                        ? make_late_result(snapshot_id)
+                                        : decode_body(*directory, *catalog, *activation, *mappings,
+                                                      {snapshot_id, stream, body, body_version});
+                           }});
   }
 
   void start_decode_tasks(std::vector<DecodeJob> jobs) {
+    // The frames of one task also share their messages.
+    const std::size_t task_bytes = std::max(kDecodeTaskBytes, decoding_byte_count_ / environment_.get_core_count());
     std::vector<DecodeJob> batch;
     std::size_t byte_count = 0;
     for (DecodeJob& job : jobs) {
       const bool is_last = &job == &jobs.back();
       byte_count += job.submission.body->size();
       batch.push_back(std::move(job));
-      if (byte_count >= kDecodeTaskBytes || is_last) {
+      if (byte_count >= task_bytes || is_last) {
         start_decode_task(std::exchange(batch, {}));
         byte_count = 0;
       }
@@ -413,13 +417,49 @@ class GatewayIngest final : public Ingest {
     }
   }
 
-  void wait_for_model(const Submission& submission) {
+  [[nodiscard]] bool is_past_commit_cutoff(SnapshotId snapshot_id) const {
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
-    if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
-      announce_unrouted_frame(submission);
-      environment_.set_timer(kRetryDelay, [this, submission] { decode_submission(submission); });
-    } else {
+    return !time_ms || *time_ms >= snapshot_id + cluster_.cutoffs.commit.count();
+  }
+
+  // Returns nullptr until all that decoding the stream requires is loaded.
+  const AreaModel* find_ready_model(const Submission& submission) {
+    const AreaModel* model = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
+    const bool is_ready = model != nullptr && routers_.find_mappings(model->version) &&
+                          !is_awaiting_frozen_readings() && model->freezes->is_loaded();
+    return is_ready ? model : nullptr;
+  }
+
+  void wait_for_model(const Submission& submission) {
+    if (is_past_commit_cutoff(submission.snapshot_id)) {
       finish_submission(submission, make_late_result(submission.snapshot_id));
+      return;
+    }
+    announce_unrouted_frame(submission);
+    const std::optional<ModelStream> stream = routers_.find_model_stream(submission.snapshot_id, submission.stream);
+    waiting_submissions_[{submission.snapshot_id, stream ? stream->model_version : 0, stream ? stream->area : 0}]
+        .push_back(submission);
+    resume_trigger_.schedule_run(kRetryDelay);
+  }
+
+  // The first submission of a list stands for all, so the cost of waiting does not depend on their number.
+  void resume_submissions() {
+    std::vector<Submission> resumed;
+    const bool is_announcement_due = ++resume_count_ % (kResendDelay / kRetryDelay) == 0;
+    std::erase_if(waiting_submissions_, [&](const auto& entry) {
+      const auto& [key, submissions] = entry;
+      const Submission& first = submissions.front();
+      const bool is_resumed =
+          is_announcement_due || is_past_commit_cutoff(first.snapshot_id) || find_ready_model(first) != nullptr ||
+          (std::get<1>(key) == 0 && routers_.find_model_stream(first.snapshot_id, first.stream).has_value());
+      if (is_resumed) {
+        resumed.insert(resumed.end(), submissions.begin(), submissions.end());
+      }
+      return is_resumed;
+    });
+    std::ranges::for_each(resumed, std::bind_front(&GatewayIngest::decode_submission, this));
+    if (!waiting_submissions_.empty()) {
+      resume_trigger_.schedule_run(kRetryDelay);
     }
   }
 
@@ -465,8 +505,8 @@ class GatewayIngest final : public Ingest {
     const SnapshotId last_id = get_releasable_snapshot_id();
     routers_.release_frames(last_id, [this](const AreaModel& model, const Frame& frame) {
       if (frame.snapshot_id > expired_snapshot_id_) {
-        accepted_frames_[{frame.snapshot_id, model.version, announce_frame(model, frame)}].try_emplace(frame.stream,
-                                                                                                       frame.digest);
+        const Index area = announce_frame(model, frame);
+        accepted_frames_[{frame.snapshot_id, model.version, area}].try_emplace(frame.stream, frame.digest);
       }
     });
   }
@@ -500,7 +540,10 @@ class GatewayIngest final : public Ingest {
     FrameNotice& notice = *unsent_notices_[{snapshot_id, model_version, area}].mutable_frame_notice();
     notice.set_snapshot_id(snapshot_id);
     notice.set_model_version(model_version);
-    notice_trigger_.schedule_run(Duration(1));
+    // An area starts its round with the first notice, and checks the absent frames from the input cutoff on.
+    const bool is_in_burst = tree_.has_area_nodes() && accepted_frames_.contains({snapshot_id, model_version, area}) &&
+                             get_snapshot_age(snapshot_id) < cluster_.cutoffs.inputs / 2;
+    notice_trigger_.schedule_run(is_in_burst ? kBurstNoticeLinger : Duration(1));
     return notice;
   }
 
@@ -552,6 +595,10 @@ class GatewayIngest final : public Ingest {
   TopologyClient topology_client_;
   Batcher<DecodeJob> decode_jobs_{environment_, Duration(0), std::bind_front(&GatewayIngest::start_decode_tasks, this)};
 
+  // Those whose model is loading. The version and the area are 0 while the stream is unknown.
+  std::map<NoticeKey, std::vector<Submission>> waiting_submissions_;
+  Trigger resume_trigger_{environment_, [this] { resume_submissions(); }};
+  std::int64_t resume_count_ = 0;
   std::map<NoticeKey, Envelope> unsent_notices_;
   // The digests of the undecided snapshots' frames, by stream.
   std::map<NoticeKey, std::map<Index, Digest>> accepted_frames_;

@@ -14,7 +14,7 @@ RouterPool::RouterPool(Environment& environment, const ClusterDescription& clust
       catalogs_(
           environment, blobs,
           [](const std::string& bytes) {
-            return std::make_shared<const grid::SensorCatalog>(grid::decode_sensor_catalog(bytes));
+            return std::make_shared<const grid::FrameCatalog>(grid::decode_sensor_catalog(bytes));
           },
           on_load) {}
 

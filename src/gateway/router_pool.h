@@ -13,7 +13,7 @@ namespace gridse::protocol {
 struct AreaModel {
   TopologyVersion version = 0;
   std::shared_ptr<const Directory> directory;
-  std::shared_ptr<const grid::SensorCatalog> catalog;
+  std::shared_ptr<const grid::FrameCatalog> catalog;
   std::shared_ptr<const ModelActivation> activation;
   std::unique_ptr<FrameRouter> router;
   std::unique_ptr<FreezeExchange> freezes;
@@ -75,7 +75,7 @@ class RouterPool {
   const ClusterDescription& cluster_;
   BlobClient& blobs_;
   ClusterView& view_;
-  BlobCache<grid::SensorCatalog> catalogs_;
+  BlobCache<grid::FrameCatalog> catalogs_;
   // By model version, and by model version and area.
   std::map<TopologyVersion, std::shared_ptr<const Directory>> directories_;
   std::map<TopologyVersion, std::shared_ptr<const LayoutIndex>> indices_;

@@ -218,7 +218,7 @@ std::string VerdictStore::encode_verdicts(const Verdicts& verdicts) const {
   FrozenVerdicts record;
   for (const auto& [reading, verdict] : verdicts) {
     FrozenVerdicts::Entry& entry = *record.add_entries();
-    entry.set_sensor_id(area_.catalog->get_reading_entry(reading).sensor.id);
+    entry.set_sensor_id(area_.catalog->get_reading_member(reading).id);
     entry.set_reading_offset(reading % area_.catalog->get_readings_per_sensor());
     entry.set_snapshot_id(verdict.snapshot_id);
     entry.set_first_value(verdict.value[0]);

@@ -15,7 +15,7 @@ struct AreaCatalog {
   TopologyVersion model_version = 0;
   Index area = 0;
   Index area_count = 0;
-  std::shared_ptr<const grid::SensorCatalog> catalog;
+  std::shared_ptr<const grid::FrameCatalog> catalog;
   // To `model_version`.
   std::shared_ptr<const ModelMappings> mappings;
 

@@ -90,6 +90,10 @@ void read_row(const Block& block, std::size_t row, SensorUpdate& update, Violati
   }
 }
 
+double load_value(std::string_view column, std::size_t row) {
+  return column.empty() ? std::numeric_limits<double>::quiet_NaN() : load_number<double>(column, row);
+}
+
 void append_block(std::string& body, Component component, const std::vector<const SensorUpdate*>& rows) {
   std::uint32_t column_mask = 0;
   std::vector<Id> ids;
@@ -117,6 +121,7 @@ void append_block(std::string& body, Component component, const std::vector<cons
 }  // namespace
 
 void read_binary_frame(std::string_view body, ViolationList& violations,
+                       const std::function<bool(const MeasuredRow&)>& consume_measured,
                        const std::function<void(const SensorUpdate&)>& consume) {
   take_bytes(body, kBinaryFrameMagic.size(), "magic");
   if (const std::uint32_t version = take_uint32(body, "version"); version != kVersion) {
@@ -126,9 +131,16 @@ void read_binary_frame(std::string_view body, ViolationList& violations,
     const Block block = take_block(body);
     SensorUpdate update{.component = block.component, .origin = block.origin};
     update.phases.resize(get_phase_count(block.component));
+    const bool has_measured_rows =
+        !is_asymmetric_sensor(block.component) &&
+        std::ranges::all_of(std::span(block.columns).subspan(kSigmaColumn), &std::string_view::empty);
     for (std::size_t row = 0; row < block.row_count; ++row) {
-      read_row(block, row, update, violations);
-      consume(update);
+      const std::array values{load_value(block.columns[0], row), load_value(block.columns[1], row)};
+      if (!has_measured_rows || std::isinf(values[0]) || std::isinf(values[1]) ||
+          !consume_measured({load_number<Id>(block.ids, row), block.component, block.origin, values})) {
+        read_row(block, row, update, violations);
+        consume(update);
+      }
     }
   }
   if (!body.empty()) {

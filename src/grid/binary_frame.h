@@ -18,8 +18,18 @@ namespace gridse::grid {
 
 inline constexpr std::string_view kBinaryFrameMagic = "GSEF";
 
-// Calls `consume` for each row. Throws InputError for a malformed layout; adds invalid values to `violations`.
+// A row of a symmetric sensor in a block without sigmas.
+struct MeasuredRow {
+  Id id = 0;
+  Component component = Component::kSymVoltageSensor;
+  Origin origin = Origin::kMeasured;
+  std::array<double, 2> values{};  // finite, or NaN if not given
+};
+
+// Calls `consume` for each row, unless it is a MeasuredRow for which `consume_measured` returns true. Throws InputError
+// for a malformed layout; adds invalid values to `violations`.
 void read_binary_frame(std::string_view body, ViolationList& violations,
+                       const std::function<bool(const MeasuredRow&)>& consume_measured,
                        const std::function<void(const SensorUpdate&)>& consume);
 
 }  // namespace gridse::grid

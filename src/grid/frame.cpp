@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/input_error.h"
+#include "common/prefetch.h"
 #include "grid/binary_frame.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/json/dataset_writer.h"
@@ -31,47 +32,73 @@ void check_document_size(std::size_t byte_count, std::size_t sensor_count) {
 // Validates and converts the updates of one stream's frame.
 class ReadingCollector {
  public:
-  ReadingCollector(const SensorCatalog& catalog, Index stream, const FrameNumbering& numbering)
+  ReadingCollector(const FrameCatalog& catalog, Index stream, const FrameNumbering& numbering)
       : catalog_(&catalog),
         stream_(stream),
         numbering_(&numbering),
         removed_sensor_ids_(numbering.removed_sensor_ids.value_or(std::span<const Id>())),
         reading_limit_((catalog.get_readings_per_sensor() * catalog.get_stream_sensors(stream).size()) +
-                       kReportedRepetitionLimit) {
-    readings_.reserve(catalog.get_stream_sensors(stream).size());
+                       kReportedRepetitionLimit),
+        expected_sensors_(catalog.get_stream_sensors(stream)) {
+    readings_.reserve(expected_sensors_.size());
+    // They are consecutive in the catalog of an area.
+    if (!expected_sensors_.empty()) {
+      prefetch_range(expected_sensors_);
+      prefetch_range(std::span(catalog.get_members()).subspan(expected_sensors_.front(), expected_sensors_.size()));
+    }
   }
 
   ViolationList& get_violations() { return violations_; }
 
+  // Returns false, and adds nothing, if the row needs add_update.
+  bool add_measured_row(const MeasuredRow& row) {
+    const ElementMapping* const mapping = numbering_->named_mapping;
+    const FrameCatalog::Member* member = nullptr;
+    if (mapping == nullptr) {
+      member = find_member(row.id);
+    } else if (const std::optional<Id> id = mapping->find_successor_id(row.id)) {
+      member = find_member(*id);
+    }
+    if (!matches_member(row.component, member) || !member->has_default_variances ||
+        readings_.size() >= reading_limit_) {
+      return false;
+    }
+    record_unnamed_id(row.id);
+    SensorReading& entry = readings_.emplace_back();
+    entry.sensor = catalog_->get_readings_per_sensor() * get_index(*member);
+    entry.reading.origin = row.origin;
+    convert_measured_values(*member, row.values, entry.reading);
+    return true;
+  }
+
   void add_update(const SensorUpdate& update) {
     const ElementMapping* const mapping = numbering_->named_mapping;
     const std::optional<Id> id = mapping != nullptr ? mapping->find_successor_id(update.id) : update.id;
-    if (mapping == nullptr && !(numbering_->earlier_mappings.empty() && numbering_->later_mappings.empty())) {
-      unnamed_ids_.push_back(update.id);
-    }
-    const std::optional<Index> index = id ? find_sensor(*id) : std::nullopt;
-    if (!(index && matches_entry(update, *index)) && (is_removed(update.id) || (id && is_removed(*id)))) {
+    record_unnamed_id(update.id);
+    const FrameCatalog::Member* const member = id ? find_member(*id) : nullptr;
+    if (!matches_member(update.component, member) && (is_removed(update.id) || (id && is_removed(*id)))) {
       return;
     }
-    if (!index) {
+    if (member == nullptr) {
       violations_.add(update.component, update.id, "id", std::string(kUnknownSensorMessage));
       return;
     }
-    const SensorCatalog::Entry& entry = catalog_->get_entries()[*index];
-    if (!validate_update_target(update.component, update.id, entry.sensor.component, violations_)) {
+    if (!validate_update_target(update.component, update.id, member->component, violations_)) {
       return;
     }
-    if (entry.stream != stream_) {
+    if (member->stream != stream_) {
       const std::vector<std::string>& names = catalog_->get_stream_names();
       violations_.add(
           update.component, update.id, "id",
-          fmt::format("belongs to stream {}, not {}", quote_text(names[entry.stream]), quote_text(names[stream_])));
+          fmt::format("belongs to stream {}, not {}", quote_text(names[member->stream]), quote_text(names[stream_])));
       return;
     }
+    const Index index = get_index(*member);
     if (catalog_->is_three_phase()) {
-      add_phase_readings(*index, update);
+      add_phase_readings(index, update);
     } else {
-      readings_.push_back({*index, convert_update(entry, update, UnlistedValues::kDrop, violations_)});
+      readings_.push_back({index, convert_update(catalog_->get_profile(index), member->u_rated, update,
+                                                 UnlistedValues::kDrop, violations_)});
     }
     if (readings_.size() > reading_limit_) {
       take_readings();  // Throws, because a sensor is repeated.
@@ -85,8 +112,8 @@ class ReadingCollector {
     }
     for (std::size_t index = 1; index < readings_.size(); ++index) {
       if (readings_[index].sensor == readings_[index - 1].sensor) {
-        const Sensor& sensor = catalog_->get_reading_entry(readings_[index].sensor).sensor;
-        violations_.add(sensor.component, sensor.id, "id", std::string(kDuplicateUpdateMessage));
+        const FrameCatalog::Member& member = catalog_->get_reading_member(readings_[index].sensor);
+        violations_.add(member.component, member.id, "id", std::string(kDuplicateUpdateMessage));
       }
     }
     check_numbering();
@@ -104,7 +131,7 @@ class ReadingCollector {
 
   [[nodiscard]] bool is_in_stream(std::optional<Id> id) const {
     const std::optional<Index> index = id ? catalog_->find_sensor(*id) : std::nullopt;
-    return index && catalog_->get_entries()[*index].stream == stream_;
+    return index && catalog_->get_members()[*index].stream == stream_;
   }
 
   // Throws InputError if the stream may have all IDs of the frame in the model of `mapping`, and one for another
@@ -138,34 +165,49 @@ class ReadingCollector {
 
   // The first phase is kept even if it is empty, so that take_readings finds a repeated sensor.
   void add_phase_readings(Index sensor, const SensorUpdate& update) {
-    const auto phases =
-        convert_phase_update(catalog_->get_entries()[sensor], &update, UnlistedValues::kDrop, violations_);
+    const auto phases = convert_phase_update(catalog_->get_profile(sensor), catalog_->get_members()[sensor].u_rated,
+                                             &update, UnlistedValues::kDrop, violations_);
     for (Index phase = 0; phase < kPhaseCount; ++phase) {
       const SensorReading entry{static_cast<Index>(kPhaseCount * sensor) + phase, phases[phase]};
       if (phase == 0 || !is_empty(entry)) readings_.push_back(entry);
     }
   }
 
-  // A source usually lists its sensors in the network's order, which saves two cache misses in the catalog's hash
-  // table.
-  std::optional<Index> find_sensor(Id id) {
-    if (!expected_sensors_.empty() && catalog_->get_entries()[expected_sensors_.front()].sensor.id == id) {
-      return std::exchange(expected_sensors_, expected_sensors_.subspan(1)).front();
+  void record_unnamed_id(Id id) {
+    if (numbering_->named_mapping == nullptr &&
+        !(numbering_->earlier_mappings.empty() && numbering_->later_mappings.empty())) {
+      unnamed_ids_.push_back(id);
+    }
+  }
+
+  // A source usually lists its sensors in the network's order with few omissions, which saves two cache misses in the
+  // catalog's hash table.
+  const FrameCatalog::Member* find_member(Id id) {
+    constexpr std::size_t kLookaheadCount = 8;
+    for (std::size_t offset = 0; offset < std::min(kLookaheadCount, expected_sensors_.size()); ++offset) {
+      if (const FrameCatalog::Member& member = catalog_->get_members()[expected_sensors_[offset]]; member.id == id) {
+        expected_sensors_ = expected_sensors_.subspan(offset + 1);
+        return &member;
+      }
     }
     const std::optional<Index> index = catalog_->find_sensor(id);
-    if (index) {
-      const std::vector<Index>& sensors = catalog_->get_stream_sensors(stream_);
-      expected_sensors_ = {std::ranges::upper_bound(sensors, *index), sensors.end()};
+    if (!index) {
+      return nullptr;
     }
-    return index;
+    const std::vector<Index>& sensors = catalog_->get_stream_sensors(stream_);
+    expected_sensors_ = {std::ranges::upper_bound(sensors, *index), sensors.end()};
+    return &catalog_->get_members()[*index];
   }
 
-  [[nodiscard]] bool matches_entry(const SensorUpdate& update, Index index) const {
-    const SensorCatalog::Entry& entry = catalog_->get_entries()[index];
-    return entry.sensor.component == update.component && entry.stream == stream_;
+  [[nodiscard]] Index get_index(const FrameCatalog::Member& member) const {
+    return static_cast<Index>(&member - catalog_->get_members().data());
   }
 
-  const SensorCatalog* catalog_;
+  [[nodiscard]] bool matches_member(Component component, const FrameCatalog::Member* member) const {
+    return member != nullptr && member->component == component && member->stream == stream_;
+  }
+
+  const FrameCatalog* catalog_;
   Index stream_;
   const FrameNumbering* numbering_;
   std::span<const Id> removed_sensor_ids_;
@@ -176,17 +218,17 @@ class ReadingCollector {
   std::vector<SensorReading> readings_;
 };
 
-std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Component component) {
+std::vector<Id> list_sensor_ids(const FrameCatalog& catalog, Index stream, Component component) {
   std::vector<Id> ids;
   for (const Index index : catalog.get_stream_sensors(stream)) {
-    if (const Sensor& sensor = catalog.get_entries()[index].sensor; sensor.component == component) {
-      ids.push_back(sensor.id);
+    if (catalog.get_members()[index].component == component) {
+      ids.push_back(catalog.get_members()[index].id);
     }
   }
   return ids;
 }
 
-void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, bool requires_ids,
+void read_json_frame(std::string_view body, const FrameCatalog& catalog, Index stream, bool requires_ids,
                      ReadingCollector& collector) {
   const JsonDocument document(body);
   check_unique_root_keys(document.get_root());
@@ -247,8 +289,9 @@ std::vector<Reading> compute_phase_readings(const SensorCatalog& catalog, std::s
   const std::span entries = catalog.get_entries();
   std::vector<Reading> readings(kPhaseCount * entries.size());
   const auto convert = [&](Index index, const SensorUpdate* update, ViolationList& violations) {
-    std::ranges::copy(convert_phase_update(entries[index], update, unlisted_values, violations),
-                      &readings[kPhaseCount * index]);
+    std::ranges::copy(
+        convert_phase_update(entries[index].sensor, entries[index].u_rated, update, unlisted_values, violations),
+        &readings[kPhaseCount * index]);
   };
   ViolationList validated;
   for (Index index = 0; unlisted_values == UnlistedValues::kKeep && index < entries.size(); ++index)
@@ -272,7 +315,7 @@ std::string encode_json_frame(std::span<const SensorUpdate> updates) {
   return writer.take_text();
 }
 
-std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
+std::vector<SensorReading> decode_frame(const FrameCatalog& catalog, std::string_view stream, std::string_view body,
                                         const FrameNumbering& numbering) {
   const std::optional<Index> stream_index = catalog.find_stream(stream);
   if (!stream_index) {
@@ -281,8 +324,10 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
   const std::optional<std::span<const Id>>& removed_sensor_ids = numbering.removed_sensor_ids;
   ReadingCollector collector(catalog, *stream_index, numbering);
   if (body.starts_with(kBinaryFrameMagic)) {
-    read_binary_frame(body, collector.get_violations(),
-                      [&](const SensorUpdate& update) { collector.add_update(update); });
+    prefetch_range(body);
+    read_binary_frame(
+        body, collector.get_violations(), [&](const MeasuredRow& row) { return collector.add_measured_row(row); },
+        [&](const SensorUpdate& update) { collector.add_update(update); });
   } else {
     check_document_size(body.size(), catalog.get_stream_sensors(*stream_index).size() +
                                          (removed_sensor_ids ? removed_sensor_ids->size() : 0));
@@ -302,7 +347,8 @@ std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std
     });
   }
   visit_updates(catalog, updates, [&](Index index, const SensorUpdate& update, ViolationList& violations) {
-    readings[index] = convert_update(entries[index], update, unlisted_values, violations);
+    readings[index] =
+        convert_update(entries[index].sensor, entries[index].u_rated, update, unlisted_values, violations);
   });
   return readings;
 }

@@ -44,7 +44,7 @@ struct FrameNumbering {
 // Decodes either form, which it recognizes by the first bytes of `body`. Returns the readings in ascending reading
 // index. Throws InputError for a malformed body, an unknown stream or sensor, another stream's sensor, a duplicate, a
 // non-finite value or an invalid sigma. Thread-safe.
-std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
+std::vector<SensorReading> decode_frame(const FrameCatalog& catalog, std::string_view stream, std::string_view body,
                                         const FrameNumbering& numbering = {});
 
 // Whether a measured value that an update does not give was not delivered, or is the network file's as in PGM.

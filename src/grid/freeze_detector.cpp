@@ -4,6 +4,8 @@
 #include <bit>
 #include <utility>
 
+#include "common/prefetch.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -40,8 +42,8 @@ double find_common_divisor(double larger, double smaller, double value) {
 }  // namespace
 
 bool FreezeDetector::History::has_value(const Reading& reading) const {
-  using Bits = std::array<std::uint64_t, 2>;
-  return std::bit_cast<Bits>(value) == std::bit_cast<Bits>(reading.value);
+  return std::bit_cast<std::uint64_t>(value[0]) == std::bit_cast<std::uint64_t>(reading.value[0]) &&
+         std::bit_cast<std::uint64_t>(value[1]) == std::bit_cast<std::uint64_t>(reading.value[1]);
 }
 
 bool FreezeDetector::History::is_changed_by(const Reading& reading) const {
@@ -135,8 +137,13 @@ std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int
   return overdue_values;
 }
 
-std::vector<OverdueValue> FreezeDetector::mark_frame(Index stream, std::int64_t snapshot_id,
-                                                     std::span<SensorReading> frame) {
+[[gnu::flatten]] std::vector<OverdueValue> FreezeDetector::mark_frame(Index stream, std::int64_t snapshot_id,
+                                                                      std::span<SensorReading> frame) {
+  prefetch_range(frame);
+  if (!frame.empty()) {
+    // The sensors of a stream are consecutive in the catalog of an area.
+    prefetch_range(std::span(histories_).subspan(frame.front().sensor, frame.size()));
+  }
   return mark_readings(streams_.at(stream), snapshot_id, [frame](const auto& visit) {
     for (auto& [sensor, reading] : frame) visit(sensor, reading);
   });

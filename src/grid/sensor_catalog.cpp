@@ -1,6 +1,9 @@
 #include "grid/sensor_catalog.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
+
+#include "grid/sensor_reading.h"
 
 namespace gridse::grid {
 namespace {
@@ -18,6 +21,16 @@ Id get_terminal_node(const Element& element, TerminalType terminal) {
   }
 }
 
+struct ProfileHash {
+  std::size_t operator()(const Sensor& sensor) const {
+    std::size_t hash = 0;
+    for (const auto& [measured, sigma, component_sigma] : sensor.phases) {
+      boost::hash_combine(hash, std::array{sigma, component_sigma[0], component_sigma[1]});
+    }
+    return hash;
+  }
+};
+
 }  // namespace
 
 Index find_terminal_node(const Network& network, const ElementIndex& index, const Sensor& sensor) {
@@ -27,7 +40,7 @@ Index find_terminal_node(const Network& network, const ElementIndex& index, cons
   return index.get_element(node_id).index;
 }
 
-SensorCatalog::SensorCatalog(const Network& network) : is_three_phase_(network.is_three_phase) {
+SensorCatalog::SensorCatalog(const Network& network) : FrameCatalog(network.is_three_phase) {
   const ElementIndex index(network);
   entries_.reserve(network.sensors.size());
   sensor_indices_.reserve(network.sensors.size());
@@ -55,26 +68,43 @@ SensorCatalog::SensorCatalog(const Network& network) : is_three_phase_(network.i
     stream_names_.emplace_back(name);
     stream_sensors_.push_back(std::move(sensors));
   }
+  add_members();
 }
 
 SensorCatalog::SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names, bool is_three_phase)
-    : entries_(std::move(entries)),
-      stream_names_(std::move(stream_names)),
-      stream_sensors_(stream_names_.size()),
-      is_three_phase_(is_three_phase) {
+    : FrameCatalog(is_three_phase), entries_(std::move(entries)) {
+  stream_names_ = std::move(stream_names);
+  stream_sensors_.resize(stream_names_.size());
   sensor_indices_.reserve(entries_.size());
   for (Index sensor = 0; sensor < entries_.size(); ++sensor) {
     sensor_indices_.emplace(entries_[sensor].sensor.id, sensor);
     stream_sensors_[entries_[sensor].stream].push_back(sensor);
   }
+  add_members();
 }
 
-std::optional<Index> SensorCatalog::find_sensor(Id id) const {
+void SensorCatalog::add_members() {
+  boost::unordered_flat_map<Sensor, Index, ProfileHash> profile_indices;
+  members_.reserve(entries_.size());
+  for (Sensor profile; const auto& [sensor, u_rated, stream] : entries_) {
+    profile.component = sensor.component;
+    profile.angle_measurement_type = sensor.angle_measurement_type;
+    profile.phases = sensor.phases;
+    for (SensorValues& phase : profile.phases) phase.measured = {};
+    const auto [entry, is_new] = profile_indices.try_emplace(profile, profiles_.size());
+    if (is_new) profiles_.push_back(profile);
+    const std::optional<std::array<double, 2>> variances = find_default_variances(profile, u_rated);
+    members_.push_back({sensor.id, stream, entry->second, sensor.component, variances.has_value(),
+                        variances.value_or(Reading().variance), u_rated});
+  }
+}
+
+std::optional<Index> FrameCatalog::find_sensor(Id id) const {
   const auto entry = sensor_indices_.find(id);
   return entry == sensor_indices_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<Index> SensorCatalog::find_stream(std::string_view name) const {
+std::optional<Index> FrameCatalog::find_stream(std::string_view name) const {
   const auto match = std::ranges::lower_bound(stream_names_, name, std::less<>());
   if (match == stream_names_.end() || *match != name) {
     return std::nullopt;

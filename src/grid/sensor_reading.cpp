@@ -122,21 +122,20 @@ Reading convert_values(const Sensor& sensor, const Phases<Count>& phases, double
   return reading;
 }
 
-[[gnu::noinline]] void report_missing_column(const Sensor& sensor, std::size_t column, std::string_view reason,
+[[gnu::noinline]] void report_missing_column(const Sensor& sensor, Id id, std::size_t column, std::string_view reason,
                                              ViolationList& violations) {
-  violations.add(sensor.component, sensor.id, get_column_name(sensor.component, column),
-                 fmt::format("missing; {}", reason));
+  violations.add(sensor.component, id, get_column_name(sensor.component, column), fmt::format("missing; {}", reason));
 }
 
 template <std::size_t Count>
-void validate_values(const Sensor& sensor, const Phases<Count>& phases, ViolationList& violations) {
+void validate_values(const Sensor& sensor, Id id, const Phases<Count>& phases, ViolationList& violations) {
   const auto count_values = [&](std::size_t column) {
     return static_cast<std::size_t>(std::ranges::count_if(
         phases, [&](const SensorValues& values) { return get_column(values, column).has_value(); }));
   };
   const auto require_column = [&](std::size_t column, std::string_view reason) {
     if (count_values(column) < get_column_width(sensor.component, column)) {
-      report_missing_column(sensor, column, reason, violations);
+      report_missing_column(sensor, id, column, reason, violations);
     }
   };
 
@@ -183,7 +182,7 @@ auto visit_phases(const Sensor& sensor, Getter get_values, Visitor visit) {
 void validate_sensor_values(const Sensor& sensor, ViolationList& violations) {
   visit_phases(
       sensor, [&](std::size_t phase) { return sensor.phases.at(phase); },
-      [&](const auto& phases) { validate_values(sensor, phases, violations); });
+      [&](const auto& phases) { validate_values(sensor, sensor.id, phases, violations); });
 }
 
 Reading compute_reading(const Sensor& sensor, double u_rated) {
@@ -199,25 +198,51 @@ double compute_default_variance(Sensor sensor, double u_rated) {
   return get_quantity(sensor.component) == Quantity::kCurrent ? 0 : compute_reading(sensor, u_rated).variance[0];
 }
 
-[[gnu::flatten]] Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update,
+std::optional<std::array<double, 2>> find_default_variances(const Sensor& sensor, double u_rated) {
+  if (sensor.component != Component::kSymVoltageSensor && sensor.component != Component::kSymPowerSensor) {
+    return std::nullopt;
+  }
+  SensorValues values = sensor.phases.front();
+  values.measured = {0, 0};
+  const auto& [first_sigma, second_sigma] = values.component_sigma;
+  const bool has_component_sigma = sensor.component == Component::kSymPowerSensor && (first_sigma || second_sigma);
+  const bool has_all_sigmas = has_component_sigma ? first_sigma && second_sigma : values.sigma.has_value();
+  return has_all_sigmas ? std::optional(convert_values(sensor, Phases<1>{values}, u_rated).variance) : std::nullopt;
+}
+
+void convert_measured_values(const FrameCatalog::Member& member, const std::array<double, 2>& values,
+                             Reading& reading) {
+  // As in convert_power, a sum turns -0 into 0.
+  const std::array converted =
+      member.component == Component::kSymPowerSensor
+          ? std::array{0.0 + (values[0] / kBasePower), 0.0 + (values[1] / kBasePower)}
+          : std::array{values[0] / member.u_rated, std::isnan(values[0]) ? kAbsent : values[1]};
+  for (std::size_t part = 0; part < 2; ++part) {
+    if (std::isfinite(converted[part])) {
+      reading.value[part] = converted[part];
+      reading.variance[part] = member.default_variances[part];
+    }
+  }
+}
+
+[[gnu::flatten]] Reading convert_update(const Sensor& sensor, double u_rated, const SensorUpdate& update,
                                         UnlistedValues unlisted_values, ViolationList& violations) {
   const auto get_values = [&](std::size_t phase) {
-    return overlay_values(entry.sensor.phases.at(phase), update.phases.at(phase), unlisted_values);
+    return overlay_values(sensor.phases.at(phase), update.phases.at(phase), unlisted_values);
   };
-  Reading reading = visit_phases(entry.sensor, get_values, [&](const auto& phases) {
-    validate_values(entry.sensor, phases, violations);
-    return convert_values(entry.sensor, phases, entry.u_rated);
+  Reading reading = visit_phases(sensor, get_values, [&](const auto& phases) {
+    validate_values(sensor, update.id, phases, violations);
+    return convert_values(sensor, phases, u_rated);
   });
   reading.origin = update.origin;
   return reading;
 }
 
-std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry& entry, const SensorUpdate* update,
+std::array<Reading, kPhaseCount> convert_phase_update(const Sensor& sensor, double u_rated, const SensorUpdate* update,
                                                       UnlistedValues unlisted_values, ViolationList& violations) {
-  const Sensor& sensor = entry.sensor;
   if (!is_asymmetric_sensor(sensor.component)) {
-    return {update == nullptr ? compute_reading(sensor, entry.u_rated)
-                              : convert_update(entry, *update, unlisted_values, violations)};
+    return {update == nullptr ? compute_reading(sensor, u_rated)
+                              : convert_update(sensor, u_rated, *update, unlisted_values, violations)};
   }
   Phases<kPhaseCount> phases;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
@@ -225,7 +250,7 @@ std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry
                         ? sensor.phases.at(phase)
                         : overlay_values(sensor.phases.at(phase), update->phases.at(phase), unlisted_values);
   }
-  validate_values(sensor, phases, violations);
+  validate_values(sensor, update == nullptr ? sensor.id : update->id, phases, violations);
   const Quantity quantity = get_quantity(sensor.component);
   std::array<Reading, kPhaseCount> readings;
   for (std::size_t phase = 0; phase < kPhaseCount; ++phase) {
@@ -235,9 +260,9 @@ std::array<Reading, kPhaseCount> convert_phase_update(const SensorCatalog::Entry
       get_column(values, column) =
           get_column(phases[get_column_width(sensor.component, column) == 1 ? 0 : phase], column);
     }
-    readings[phase] = convert_values(
-        sensor, Phases<1>{values}, quantity == Quantity::kVoltage ? entry.u_rated / std::numbers::sqrt3 : entry.u_rated,
-        kBasePower / kPhaseCount);
+    readings[phase] = convert_values(sensor, Phases<1>{values},
+                                     quantity == Quantity::kVoltage ? u_rated / std::numbers::sqrt3 : u_rated,
+                                     kBasePower / kPhaseCount);
     readings[phase].origin = update == nullptr ? Origin::kMeasured : update->origin;
   }
   return readings;

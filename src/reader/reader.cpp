@@ -29,17 +29,31 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   } else if (message.has_topology_notice()) {
     if (const auto record = decode_record<TopologyRecord>(message.topology_notice().record());
         get_base_layout_version(record) == record.version()) {
-      preload_plans(record.base_layout());
+      refresh_plans(record.base_layout());
     }
   } else if (message.has_layout_notice()) {
     if (const auto layouts = decode_record<PlannedLayouts>(message.layout_notice().record());
         !layouts.entries().empty()) {
-      preload_plans(layouts.entries().rbegin()->layout());
+      refresh_plans(layouts.entries().rbegin()->layout());
     }
   } else if (message.has_commit_notice()) {
     if (const auto record = decode_record<CommitRecord>(message.commit_notice().record()); is_published(record)) {
-      preload_plans(record.last_publication().layout());
+      refresh_plans(record.last_publication().layout());
     }
+  }
+}
+
+// Several notices of each snapshot name the same layout. A repetition only keeps its plans in the cache.
+void Reader::refresh_plans(const BlobReference& layout) {
+  constexpr Duration kPreloadInterval{1000};
+  const Duration time = environment.get_monotonic_time();
+  std::erase_if(preload_times_, [&](const auto& entry) { return time - entry.second > kPreloadInterval; });
+  if (preload_times_.try_emplace(layout.digest(), time).second) {
+    preload_plans(layout).on_ready([this, digest = layout.digest()](const Future<std::monostate>& load) {
+      if (load.get_error()) {
+        preload_times_.erase(digest);
+      }
+    });
   }
 }
 

@@ -59,6 +59,12 @@ struct Reader final : Role {
   bool has_preloaded_plans = false;
   // Unless all of this gateway's areas have readers, a shard copy is decoded only when something reads it.
   DecodingTime shard_decoding_time = DecodingTime::kAtFirstRead;
+
+ private:
+  void refresh_plans(const BlobReference& layout);
+
+  // By layout digest; monotonic.
+  std::map<Digest, Duration> preload_times_;
 };
 
 }  // namespace gridse::protocol

@@ -114,7 +114,7 @@ BranchFlow convert_merged_link(const grid::ZonePlan& plan, const ZoneState& stat
   return flow;
 }
 
-ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
+[[gnu::flatten]] ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
   ZoneFlows flows;
   flows.branches.reserve(plan.branches.size());
   for (Index index = 0; index < plan.branches.size(); ++index) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "common/versioned_message.h"
 #include "results/bus_values.h"
 #include "results/injection_allocation.h"
@@ -26,7 +27,11 @@ Complex compute_current(const grid::PlanBranch& branch, std::size_t end, const s
   Complex current = admittance[end][0] * voltages[0] + admittance[end][1] * voltages[1];
   // Adding 0 would change the sign of -0 in the responses for stored estimates.
   if (current_correction != Complex{}) {
-    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
+    // Most ratios are 1, and a division by that changes only the sign of a zero.
+    const bool is_unscaled = branch.ratio == 1.0 && current_correction.real() != 0 && current_correction.imag() != 0;
+    current += end == 1      ? current_correction
+               : is_unscaled ? -current_correction
+                             : -current_correction / std::conj(branch.ratio);
   }
   if (end == 0 && ratio_error != 0) {
     const Complex shunt_current = (admittance[0][0] + admittance[0][1] / branch.ratio) * voltages[0];
@@ -53,7 +58,8 @@ OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t en
   return end_voltages[end] * std::conj(compute_current(branch, end, end_voltages, current_correction, ratio_error));
 }
 
-void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
+[[gnu::flatten]] void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                                            ZoneState& state) {
   for (Index index = 0; index < plan.branches.size(); ++index) {
     const grid::PlanBranch& branch = plan.branches[index];
     // A published angle and an unpublished one are in different frames.
@@ -140,6 +146,10 @@ void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::Zon
 
 ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   check_result_matches_plan(plan, result);
+  prefetch_range(result.buses);
+  prefetch_range(plan.branches);
+  prefetch_range(plan.buses);
+  prefetch_range(result.branch_errors);
   ZoneState state{.voltages = convert_voltages(plan, result), .branch_errors = result.branch_errors};
   state.branch_powers.resize(plan.branches.size());
   if (result.status != estimation::ZoneStatus::kStale) {

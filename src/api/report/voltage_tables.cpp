@@ -2,6 +2,7 @@
 
 #include "api/report/phase_tables.h"
 #include "api/report/sort_by_id.h"
+#include "common/prefetch.h"
 
 namespace gridse::api {
 namespace {
@@ -23,6 +24,7 @@ BusRow make_bus_row(const SelectedZone& zone, const grid::PlanNode& node) {
 
 template <typename Row>
 TableBuilder<Row> start_bus_table(std::vector<Row>& rows) {
+  for (const Row& row : rows) __builtin_prefetch(row.bus);
   sort_by_id(rows);
   TableBuilder table("buses", rows);
   table.add_column("id", &Row::id);
@@ -74,6 +76,7 @@ std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, c
   rows.reserve(std::transform_reduce(zones.begin(), zones.end(), std::size_t{0}, std::plus(),
                                      [](const SelectedZone& zone) { return zone.plan->nodes.size(); }));
   for (const SelectedZone& zone : zones) {
+    prefetch_range(zone.plan->nodes);
     for (const grid::PlanNode& node : zone.plan->get_owned_nodes()) {
       if (filter.bus_ids.empty() || filter.bus_ids.contains(node.id)) {
         rows.push_back(make_bus_row(zone, node));

@@ -19,18 +19,43 @@ constexpr std::size_t kLowVoltageClass = static_cast<std::size_t>(grid::SensorKi
 constexpr std::size_t kExpectedReadingBytes = 8;
 constexpr grid::Reading kEmptyReading;
 
-struct Form {
-  std::array<std::uint8_t, 2> notations{kAbsent, kAbsent};
-  grid::Origin origin = grid::Origin::kMeasured;
-  grid::Qualifier qualifier = grid::Qualifier::kNone;
-  // The prediction of variance[1] is variance[0] instead of infinity.
-  bool has_equal_variances = true;
+// Its fields are packed as in the stream, so that two forms are compared in a register.
+class Form {
+ public:
+  static constexpr int kWidth = (2 * kNotationWidth) + (2 * kEnumeratorWidth) + 1;
+
+  explicit Form(std::uint64_t bits) : bits_(bits) {}
+  // `has_equal_variances`: the prediction of variance[1] is variance[0] instead of infinity. The bits of `qualifier`
+  // are 0 in format 2 of FeederInputs.
+  Form(unsigned first_notation, unsigned second_notation, grid::Origin origin, grid::Qualifier qualifier,
+       bool has_equal_variances)
+      : bits_(first_notation | (second_notation << kNotationWidth) | (static_cast<unsigned>(origin) << kOriginShift) |
+              (static_cast<unsigned>(qualifier) << kQualifierShift) |
+              (static_cast<unsigned>(has_equal_variances) << (kWidth - 1))) {}
 
   bool operator==(const Form&) const = default;
 
-  [[nodiscard]] double predict_second_variance(double first_variance) const {
-    return has_equal_variances ? first_variance : kEmptyReading.variance[1];
+  [[nodiscard]] std::uint64_t get_bits() const { return bits_; }
+  [[nodiscard]] std::uint8_t get_notation(std::size_t part) const {
+    return get_field(part * kNotationWidth, kNotationWidth);
   }
+  [[nodiscard]] grid::Origin get_origin() const { return grid::Origin{get_field(kOriginShift, kEnumeratorWidth)}; }
+  [[nodiscard]] grid::Qualifier get_qualifier() const {
+    return grid::Qualifier{get_field(kQualifierShift, kEnumeratorWidth)};
+  }
+  [[nodiscard]] double predict_second_variance(double first_variance) const {
+    return get_field(kWidth - 1, 1) != 0 ? first_variance : kEmptyReading.variance[1];
+  }
+
+ private:
+  static constexpr int kOriginShift = 2 * kNotationWidth;
+  static constexpr int kQualifierShift = kOriginShift + kEnumeratorWidth;
+
+  [[nodiscard]] std::uint8_t get_field(std::size_t shift, int width) const {
+    return (bits_ >> shift) & ((1U << width) - 1);
+  }
+
+  std::uint64_t bits_;
 };
 
 bool have_equal_bits(double left, double right) {
@@ -39,7 +64,7 @@ bool have_equal_bits(double left, double right) {
 
 // The previous reading of one class.
 struct ClassState {
-  Form form;
+  Form form{kAbsent, kAbsent, grid::Origin::kMeasured, grid::Qualifier::kNone, true};
   double default_variance = 0;
   double variance = 0;
   std::array<std::int64_t, 2> predicted_integers{};
@@ -102,49 +127,37 @@ bool write_flag(bool is_set, BitWriter& writer) {
 
 bool read_flag(BitReader& reader) { return reader.read_bits(1) != 0; }
 
-void write_form(const Form& form, BitWriter& writer) {
-  writer.write_bits(form.notations[0], kNotationWidth);
-  writer.write_bits(form.notations[1], kNotationWidth);
-  writer.write_bits(static_cast<std::uint8_t>(form.origin), kEnumeratorWidth);
-  // These bits are 0 in format 2 of FeederInputs.
-  writer.write_bits(static_cast<std::uint8_t>(form.qualifier), kEnumeratorWidth);
-  write_flag(form.has_equal_variances, writer);
-}
-
 Form read_form(BitReader& reader) {
-  const auto read_field = [&reader](std::string_view name, int width, std::size_t limit) {
-    return static_cast<std::uint8_t>(check_stored_index(name, reader.read_bits(width), limit));
-  };
-  return {{read_field("notation", kNotationWidth, kAbsent + 1), read_field("notation", kNotationWidth, kAbsent + 1)},
-          static_cast<grid::Origin>(read_field("origin", kEnumeratorWidth, grid::kOriginNames.size())),
-          static_cast<grid::Qualifier>(reader.read_bits(kEnumeratorWidth)),
-          read_flag(reader)};
+  const Form form(reader.read_bits(Form::kWidth));
+  check_stored_index("notation", std::max(form.get_notation(0), form.get_notation(1)), kAbsent + 1);
+  check_stored_index("origin", static_cast<std::size_t>(form.get_origin()), grid::kOriginNames.size());
+  return form;
 }
 
 void write_reading(Index index, const grid::Reading& reading, const ReadingModel& model, SliceState& slice,
                    BitWriter& writer) {
   ClassState& state = slice.select_class(model);
   const auto& [values, variances, origin, qualifier] = reading;
-  Form form{
-      .origin = origin, .qualifier = qualifier, .has_equal_variances = have_equal_bits(variances[0], variances[1])};
   std::array<std::int64_t, 2> integers{};
-  form.notations = {find_notation(values[0], get_base(model, 0), state.form.notations[0], integers[0]),
-                    find_notation(values[1], get_base(model, 1), state.form.notations[1], integers[1])};
+  const Form form(find_notation(values[0], get_base(model, 0), state.form.get_notation(0), integers[0]),
+                  find_notation(values[1], get_base(model, 1), state.form.get_notation(1), integers[1]), origin,
+                  qualifier, have_equal_bits(variances[0], variances[1]));
   const std::int64_t skipped_count = index - std::exchange(slice.next_index, std::int64_t{index} + 1);
   const bool has_form = std::exchange(state.form, form) != form;
   const std::array has_variances = {!have_equal_bits(std::exchange(state.variance, variances[0]), variances[0]),
                                     !have_equal_bits(form.predict_second_variance(variances[0]), variances[1])};
   if (write_flag(skipped_count != 0 || has_form || has_variances[0] || has_variances[1], writer)) {
     writer.write_integer(skipped_count, slice.index_context);
-    if (write_flag(has_form, writer)) write_form(form, writer);
+    if (write_flag(has_form, writer)) writer.write_bits(form.get_bits(), Form::kWidth);
     if (write_flag(has_variances[0], writer)) writer.write_double(variances[0]);
     if (write_flag(has_variances[1], writer)) writer.write_double(variances[1]);
   }
+#pragma GCC unroll 2
   for (std::size_t part = 0; part < 2; ++part) {
-    if (form.notations[part] < kBinary) {
+    if (form.get_notation(part) < kBinary) {
       writer.write_integer(integers[part] - state.predicted_integers[part], state.contexts[part]);
       state.predicted_integers[part] = is_voltage(model) ? integers[part] : 0;
-    } else if (form.notations[part] == kBinary) {
+    } else if (form.get_notation(part) == kBinary) {
       writer.write_double(values[part]);
     }
   }
@@ -154,13 +167,14 @@ void read_reading(bool has_exception, const ReadingModel& model, ClassState& sta
                   grid::Reading& reading) {
   if (has_exception && read_flag(reader)) state.form = read_form(reader);
   if (has_exception && read_flag(reader)) state.variance = reader.read_double();
-  reading.origin = state.form.origin;
-  reading.qualifier = state.form.qualifier;
+  reading.origin = state.form.get_origin();
+  reading.qualifier = state.form.get_qualifier();
   reading.variance = {state.variance, has_exception && read_flag(reader)
                                           ? reader.read_double()
                                           : state.form.predict_second_variance(state.variance)};
+#pragma GCC unroll 2
   for (std::size_t part = 0; part < 2; ++part) {
-    if (const std::uint8_t notation = state.form.notations[part]; notation < kBinary) {
+    if (const std::uint8_t notation = state.form.get_notation(part); notation < kBinary) {
       // The sum is unsigned because it can overflow for malformed bytes.
       const auto integer = static_cast<std::int64_t>(static_cast<std::uint64_t>(state.predicted_integers[part]) +
                                                      reader.read_integer(state.contexts[part]));

@@ -1,10 +1,11 @@
 #include "cluster/readings/slices.h"
 
 #include "cluster/readings/packed_readings.h"
+#include "common/prefetch.h"
 
 namespace gridse::protocol {
 
-Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame) {
+Digest compute_frame_digest(const grid::FrameCatalog& catalog, std::span<const grid::SensorReading> frame) {
   ReadingPacker packer(frame.size());
   constexpr std::size_t kScoreByteCount = 3;
   std::size_t score = 0;
@@ -12,7 +13,7 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
   for (const auto& [sensor, reading] : frame) {
     const std::size_t value_count = (reading.is_usable(0) ? 1 : 0) + (reading.is_usable(1) ? 1 : 0);
     score += value_count * (grid::kOriginNames.size() - static_cast<std::size_t>(reading.origin));
-    packer.append_reading(catalog.get_reading_entry(sensor).sensor.id, reading);
+    packer.append_reading(catalog.get_reading_member(sensor).id, reading);
     if (catalog.is_three_phase()) phases.push_back(static_cast<char>(sensor % grid::kPhaseCount));
   }
   Digest digest = compute_digest(packer.get_bytes());
@@ -23,11 +24,22 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
   return digest;
 }
 
-FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog) {
+FrameIndex::FrameIndex(std::span<const grid::SensorReading> frame) {
+  prefetch_range(frame);
+  if (!frame.empty()) {
+    first_sensor_ = frame.front().sensor;
+    readings_.resize(frame.back().sensor - first_sensor_ + 1);
+  }
+  for (const auto& [sensor, reading] : frame) {
+    readings_[sensor - first_sensor_] = &reading;
+  }
+}
+
+FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::FrameCatalog& catalog) {
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
-        const Index stream = catalog.get_entries()[*sensor].stream;
+        const Index stream = catalog.get_members()[*sensor].stream;
         const Index offset =
             zone.couplings ? zone.couplings->channels[&plan_sensor - zone.sensors.data()].get_reading_offset() : 0;
         routes_by_stream_[stream].push_back({.sensor = (catalog.get_readings_per_sensor() * *sensor) + offset,
@@ -37,49 +49,35 @@ FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatal
       ++sensor_count_;
     }
   }
-  sort_routes();
-}
-
-FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members) {
-  for (const std::shared_ptr<const FeederRoutes>& member : members) {
-    for (const auto& [stream, member_routes] : member->routes_by_stream_) {
-      std::vector<Route>& routes = routes_by_stream_[stream];
-      for (const Route& route : member_routes) {
-        routes.emplace_back(route).position += sensor_count_;
-      }
-    }
-    sensor_count_ += member->sensor_count_;
-  }
-  sort_routes();
-}
-
-void FeederRoutes::sort_routes() {
   for (auto& [stream, routes] : routes_by_stream_) {
-    std::ranges::sort(routes, {}, &Route::position);
-    for (Index rank = 0; Route & route : routes) {
-      route.rank = rank++;
-    }
-    std::ranges::sort(routes, {}, &Route::sensor);
     routes.shrink_to_fit();
   }
 }
 
-Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorReading> frame) const {
-  const std::vector<Route>& routes = routes_by_stream_.at(stream);
-  std::vector<IndexedReading> readings(routes.size());
-  for (auto entry = frame.begin(); const Route& route : routes) {
-    // The next reading is usually the right one, which saves the search.
-    if (entry != frame.end() && entry->sensor < route.sensor) {
-      ++entry;
-    }
-    if (entry != frame.end() && entry->sensor < route.sensor) {
-      entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
-    }
-    if (entry != frame.end() && entry->sensor == route.sensor) {
-      readings[route.rank] = {route.position, &entry->reading, &route.model};
-    }
+void FeederRoutes::append_readings(Index stream, const FrameIndex& frame, Index first_position,
+                                   std::vector<IndexedReading>& readings) const {
+  const auto entry = routes_by_stream_.find(stream);
+  if (entry == routes_by_stream_.end()) {
+    return;
   }
-  std::erase_if(readings, [](const IndexedReading& entry) { return entry.reading == nullptr; });
+  prefetch_range(entry->second);
+  std::size_t count = readings.size();
+  readings.resize(count + entry->second.size());
+  for (const Route& route : entry->second) {
+    const grid::Reading* const reading = frame.find_reading(route.sensor);
+    readings[count] = {first_position + route.position, reading, &route.model};
+    count += reading != nullptr ? 1 : 0;
+  }
+  readings.resize(count);
+}
+
+Slice FeederRoutes::extract_slice(Index stream, const FrameIndex& frame) const {
+  std::vector<IndexedReading> readings;
+  append_readings(stream, frame, 0, readings);
+  for (Index first_position = 0; const std::shared_ptr<const FeederRoutes>& member : members_) {
+    member->append_readings(stream, frame, first_position, readings);
+    first_position += member->sensor_count_;
+  }
   Slice slice;
   slice.set_reading_count(readings.size());
   slice.set_coded_readings(encode_readings(readings));

@@ -3,7 +3,7 @@
 // Converts between frames, the slices that carry them to a feeder, and the feeder's reading vector.
 
 #include <algorithm>
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <memory>
 #include <span>
 #include <vector>
@@ -18,32 +18,50 @@ namespace gridse::protocol {
 
 // Equal for equal readings, whichever encoding they arrived in. Its first bytes are replaced so that a frame with more
 // values, or with more trusted ones, has a smaller digest and therefore wins a conflict.
-Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame);
+Digest compute_frame_digest(const grid::FrameCatalog& catalog, std::span<const grid::SensorReading> frame);
+
+// Finds the readings of a frame by their reading index. It refers to the frame.
+class FrameIndex {
+ public:
+  explicit FrameIndex(std::span<const grid::SensorReading> frame);
+
+  // Returns nullptr if the frame lacks it.
+  [[nodiscard]] const grid::Reading* find_reading(Index sensor) const {
+    return sensor - first_sensor_ < readings_.size() ? readings_[sensor - first_sensor_] : nullptr;
+  }
+
+ private:
+  // The sensors of a stream are consecutive in the catalog of an area.
+  Index first_sensor_ = 0;
+  std::vector<const grid::Reading*> readings_;
+};
 
 // The positions in one feeder's reading vector of the sensors of a catalog. Streams are numbered as in that catalog.
 class FeederRoutes {
  public:
-  FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog);
+  FeederRoutes(const grid::FeederPlan& plan, const grid::FrameCatalog& catalog);
   // Those of a group, whose reading vector is the concatenation of its members'.
-  explicit FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members);
+  explicit FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members)
+      : members_(members.begin(), members.end()) {}
 
-  // Returns the feeder's part of `frame`, without a frame digest. The feeder must have a sensor in `stream`.
-  [[nodiscard]] Slice extract_slice(Index stream, std::span<const grid::SensorReading> frame) const;
+  // Returns the feeder's part of `frame`, without a frame digest.
+  [[nodiscard]] Slice extract_slice(Index stream, const FrameIndex& frame) const;
 
  private:
   struct Route {
     Index sensor = 0;
     Index position = 0;
-    // Among the stream's routes, by position. A slice has this order, so that its code can omit the position.
-    Index rank = 0;
     ReadingModel model;
   };
 
-  void sort_routes();
+  void append_readings(Index stream, const FrameIndex& frame, Index first_position,
+                       std::vector<IndexedReading>& readings) const;
 
   Index sensor_count_ = 0;
-  // Ascending by sensor, like a frame.
-  std::map<Index, std::vector<Route>> routes_by_stream_;
+  // Ascending by position. A slice has this order, so that its code can omit the position.
+  boost::container::flat_map<Index, std::vector<Route>> routes_by_stream_;
+  // A group has only these.
+  std::vector<std::shared_ptr<const FeederRoutes>> members_;
 };
 
 // Returns one reading per model. A sensor that no slice lists delivered nothing. Throws InputError if a slice does not

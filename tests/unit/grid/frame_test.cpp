@@ -54,6 +54,40 @@ TEST_F(FrameTest, BothFormsDecodeToTheSameBits) {
   EXPECT_TRUE(decode_body(encode_binary_frame({})).empty());
 }
 
+TEST_F(FrameTest, RowsWithoutSigmasDecodeLikeUpdatesUnderAnyDefaultSigmas) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  const std::vector<std::optional<double>> sigmas = {std::nullopt, 1e-30, 3.7, 1e200, kInfinity};
+  const std::vector<std::optional<double>> values = {std::nullopt, 0.0, -0.0, -1e-320, 230.1, -4e5, 1e308};
+  std::mt19937 random;
+  const auto draw_entry = [&random](const auto& list) { return list[random() % list.size()]; };
+  int valid_count = 0;
+  for (int round = 0; round < 5000; ++round) {
+    const Component component = round % 2 == 0 ? kSymVoltageSensor : kSymPowerSensor;
+    SensorValues defaults{.measured = {1, 2}, .sigma = draw_entry(sigmas)};
+    if (component == kSymPowerSensor) defaults.component_sigma = {draw_entry(sigmas), draw_entry(sigmas)};
+    const SensorCatalog catalog({{{.id = 7, .component = component, .phases = {defaults}}, round % 3 == 0 ? 0.5 : 400}},
+                                {"default"}, /*is_three_phase=*/round % 5 == 0);
+    const std::vector<SensorUpdate> updates = {
+        {7, component, {{{draw_entry(values), draw_entry(values)}}}, static_cast<Origin>(random() % 3)}};
+    const std::string body = encode_binary_frame(updates);
+    Reading expected;
+    try {
+      expected = compute_snapshot_readings(catalog, updates, UnlistedValues::kDrop).front();
+    } catch (const InputError& error) {
+      EXPECT_THAT([&] { decode_frame(catalog, "default", body); }, throws_input_error(error.what()));
+      continue;
+    }
+    const std::vector<SensorReading> decoded = decode_frame(catalog, "default", body);
+    const Reading reading = decoded.empty() ? Reading{.origin = expected.origin} : decoded.front().reading;
+    using Bits = std::array<std::uint64_t, 2>;
+    ASSERT_EQ(std::bit_cast<Bits>(reading.value), std::bit_cast<Bits>(expected.value)) << round;
+    ASSERT_EQ(std::bit_cast<Bits>(reading.variance), std::bit_cast<Bits>(expected.variance)) << round;
+    ASSERT_EQ(reading.origin, expected.origin) << round;
+    ++valid_count;
+  }
+  EXPECT_GT(valid_count, 2500);
+}
+
 TEST_F(FrameTest, StopsReadingAFrameThatRepeatsASensor) {
   std::vector<SensorUpdate> updates(2000, updates_[1]);
   updates.push_back({999, kSymVoltageSensor, {{{1, 0}}}});
