@@ -120,8 +120,7 @@ void AreaRound::advance_selection() {
   // An attempt in the middle of a burst of frames would only compete with the better one that follows.
   have_frames_ended_ = inputs_.has_registry_quorum &&
                        round_.check_time_reached(last_frame_time_ms_ + (round_.get_resend_interval() / 2).count());
-  if (attempts_.empty() ? are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms())
-                        : check_next_attempt_due()) {
+  if (attempts_.empty() ? are_all_feeders_settled() || check_factor_cutoff_reached() : check_next_attempt_due()) {
     start_attempt();
   } else if (attempts_.empty()) {
     advance_speculation();
@@ -177,10 +176,50 @@ void AreaRound::update_expectations() {
   request_factors(needs_request, /*names_sources=*/false);
 }
 
+std::int64_t AreaRound::estimate_overdue_time_ms(Duration delay_limit) const {
+  Duration overdue_delay{0};
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    for (const Index stream : feeder->streams()) {
+      if (!is_awaited(stream)) {
+        continue;
+      }
+      if (const std::optional<Duration> peak = round_.host.streams.find_peak_delay(round_.topology, stream); !peak) {
+        overdue_delay = std::max(overdue_delay, round_.host.cluster.cutoffs.get_freeze_cutoff());
+      } else if (*peak <= delay_limit) {
+        overdue_delay = std::max(overdue_delay, (*peak * 5 / 4) + (round_.get_resend_interval() / 2));
+      }
+    }
+  }
+  return round_.snapshot_id + overdue_delay.count();
+}
+
+// A cluster with slow attempts usually has a slow ingest too, which its early cutoff must not interrupt.
+bool AreaRound::check_input_cutoff_reached() {
+  const std::int64_t earliest_ms = round_.snapshot_id + round_.host.get_cutoffs().inputs.count();
+  if (!round_.check_time_reached(earliest_ms)) {
+    return false;
+  }
+  const Duration latest = round_.host.get_latest_cutoffs().inputs;
+  input_cutoff_time_ms_ =
+      std::max(earliest_ms, std::min(estimate_overdue_time_ms(latest), round_.snapshot_id + latest.count()));
+  return round_.check_time_reached(input_cutoff_time_ms_);
+}
+
+// An attempt with stale zones would compete with the passes that it lacks, and then with the complete attempt.
+bool AreaRound::check_factor_cutoff_reached() {
+  if (!round_.check_time_reached(round_.get_factor_cutoff_time_ms())) {
+    return false;
+  }
+  const bool lacks_factor = std::ranges::any_of(
+      admitted_feeders_, [this](const FeederLayout* feeder) { return !inputs_.slots.select_factor(*feeder); });
+  const std::int64_t start_ms = std::max(input_cutoff_time_ms_, lacks_factor ? round_.activity_time_ms : 0);
+  return round_.check_time_reached(
+      std::min(start_ms + round_.get_resend_interval().count(), round_.get_latest_factor_cutoff_time_ms()));
+}
+
 void AreaRound::send_due_requests() {
   const auto is_due = [this](const FeederLayout& feeder) { return is_pass_due(feeder); };
-  if (!has_passed_input_cutoff_ &&
-      round_.check_time_reached(round_.snapshot_id + round_.host.get_cutoffs().inputs.count())) {
+  if (!has_passed_input_cutoff_ && check_input_cutoff_reached()) {
     has_passed_input_cutoff_ = true;
     unconfirmed_areas_ = find_areas_with_absent_frames();
     round_.record_activity(round_.get_resend_interval());  // The wait must not count toward the passes that start now.
@@ -188,8 +227,7 @@ void AreaRound::send_due_requests() {
   }
   // By then a gateway has decoded and announced a frame that reached it at the cutoff.
   if (has_passed_input_cutoff_ && !are_notices_overdue_ &&
-      round_.check_time_reached(round_.snapshot_id +
-                                (round_.host.get_cutoffs().inputs + (round_.get_resend_interval() / 6)).count())) {
+      round_.check_time_reached(input_cutoff_time_ms_ + (round_.get_resend_interval() / 6).count())) {
     are_notices_overdue_ = true;
     query_registries();
   }
@@ -328,22 +366,6 @@ void AreaRound::start_attempt() {
   }
 }
 
-Duration AreaRound::estimate_peak_delay() const {
-  // After this host's start, the other streams of the area are the only evidence.
-  const Duration default_delay = last_frame_time_ms_ > 0 ? Duration(last_frame_time_ms_ - round_.snapshot_id)
-                                                         : round_.host.cluster.cutoffs.get_freeze_cutoff();
-  Duration peak_delay{0};
-  for (const FeederLayout* feeder : admitted_feeders_) {
-    for (const Index stream : feeder->streams()) {
-      if (is_awaited(stream)) {
-        peak_delay =
-            std::max(peak_delay, round_.host.streams.find_peak_delay(round_.topology, stream).value_or(default_delay));
-      }
-    }
-  }
-  return peak_delay;
-}
-
 // A frame or a switch that arrives later wastes a downward pass and its shards. So only a deep or slow tree starts
 // before the freeze cutoff.
 bool AreaRound::check_speculation_due() {
@@ -353,17 +375,16 @@ bool AreaRound::check_speculation_due() {
   const std::int64_t margin_ms = (round_.get_resend_interval() / 2).count();
   return round_.check_time_reached(std::max(round_.snapshot_id + (round_.host.get_cutoffs().inputs - lead).count(),
                                             last_frame_time_ms_ + margin_ms)) &&
-         round_.check_time_reached(round_.snapshot_id + (estimate_peak_delay() * 5 / 4).count() + margin_ms);
+         round_.check_time_reached(estimate_overdue_time_ms());
 }
 
-// A group has many streams, so nearly all groups lack one. They start earlier if a frame is expected at the cutoff.
+// A group has many streams, so nearly all groups lack one. They start earlier if a frame may arrive at the cutoff. Each
+// later frame repeats a pass, so a cluster with early cutoffs has no time for this.
 bool AreaRound::check_early_passes_due() {
-  const Duration interval = round_.get_resend_interval();
-  const Duration latest_start = round_.host.get_cutoffs().inputs - interval;
-  return round_.get_area_count() > 1 &&
-         round_.check_time_reached(round_.snapshot_id + (latest_start - interval).count()) &&
-         (estimate_peak_delay() >= latest_start ||
-          round_.check_time_reached(round_.snapshot_id + latest_start.count()));
+  const std::int64_t cutoff_ms = round_.snapshot_id + round_.host.cluster.cutoffs.inputs.count();
+  const std::int64_t interval_ms = round_.get_resend_interval().count();
+  return round_.get_area_count() > 1 && round_.check_time_reached(cutoff_ms - (2 * interval_ms)) &&
+         (estimate_overdue_time_ms() >= cutoff_ms + interval_ms || round_.check_time_reached(cutoff_ms - interval_ms));
 }
 
 // An overloaded cluster has no time for wasted work. An overloaded area among several speculates all the same, because

@@ -50,6 +50,11 @@ class AreaRound final : public RangeRound {
   void update_expectations();
   [[nodiscard]] bool is_pass_due(const FeederLayout& feeder) const;
   [[nodiscard]] bool lacks_pass(const FeederLayout& feeder) const;
+  // Returns the cluster time from which all awaited streams are overdue. It ignores those that have recently been later
+  // than `delay_limit`.
+  [[nodiscard]] std::int64_t estimate_overdue_time_ms(Duration delay_limit = Duration::max()) const;
+  bool check_input_cutoff_reached();
+  bool check_factor_cutoff_reached();
   void send_due_requests();
   void query_registries();
   [[nodiscard]] std::set<Index> find_areas_with_absent_frames() const;
@@ -63,8 +68,6 @@ class AreaRound final : public RangeRound {
   bool exclude_unwritable_factors();
   [[nodiscard]] FactorSelection select_factors() const;
   void start_attempt();
-  // The longest recent delay of the awaited streams.
-  [[nodiscard]] Duration estimate_peak_delay() const;
   bool check_speculation_due();
   bool check_early_passes_due();
   void advance_speculation();
@@ -91,8 +94,9 @@ class AreaRound final : public RangeRound {
   bool have_frames_ended_ = false;
   // Another area uses a different frame of one of this area's streams.
   bool has_outer_conflict_ = false;
-  // A cluster time.
+  // Cluster times.
   std::int64_t last_frame_time_ms_ = 0;
+  std::int64_t input_cutoff_time_ms_ = 0;
 };
 
 }  // namespace gridse::protocol

@@ -8,6 +8,16 @@ constexpr int kAttemptDurationCount = 3;
 
 Duration add_margin(Duration attempt_duration) { return attempt_duration * 3 / 2; }
 
+Duration get_attempt_duration(const CommitRecord& head) {
+  return Duration(head.attempt_durations_ms().empty() ? 0 : std::ranges::min(head.attempt_durations_ms()));
+}
+
+Cutoffs reserve_duration(const Cutoffs& configured, Duration duration) {
+  const Duration shift =
+      std::clamp(configured.factors + duration - configured.commit, Duration(0), configured.inputs / 2);
+  return {configured.inputs - shift, configured.factors - shift, configured.commit};
+}
+
 }  // namespace
 
 bool is_within_cutoffs(Duration attempt_duration, const Cutoffs& cutoffs) {
@@ -20,6 +30,8 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
     // An interrupted attempt needed more than it had, and has cost its snapshot. So the second one in a row counts.
     if (load.was_interrupted && durations_ms.size() > 1) {
       durations_ms.erase(durations_ms.begin(), durations_ms.end() - 1);
+    } else if (load.was_interrupted && durations_ms.empty()) {
+      durations_ms.Add(0);
     }
     const Duration attempt_duration = *load.attempt_duration * (load.was_interrupted ? 2 : 1);
     durations_ms.Add(std::max(attempt_duration, Duration(0)).count());
@@ -33,16 +45,14 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
   }
 }
 
-Duration compute_reserved_duration(const CommitRecord& head) {
-  const auto& durations_ms = head.attempt_durations_ms();
-  return durations_ms.empty() ? Duration(0) : add_margin(Duration(std::ranges::min(durations_ms)));
-}
+Duration compute_reserved_duration(const CommitRecord& head) { return add_margin(get_attempt_duration(head)); }
 
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
-  const Duration reserved_duration = compute_reserved_duration(head);
-  const Duration shift =
-      std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
-  return {configured.inputs - shift, configured.factors - shift, configured.commit};
+  return reserve_duration(configured, compute_reserved_duration(head));
+}
+
+Cutoffs compute_latest_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
+  return reserve_duration(configured, get_attempt_duration(head) * 11 / 10);
 }
 
 }  // namespace gridse::protocol

@@ -14,6 +14,8 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
 Duration compute_reserved_duration(const CommitRecord& head);
 
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);
+// The same with hardly any margin. They apply to frames that are not overdue yet, and to passes that make progress.
+Cutoffs compute_latest_cutoffs(const Cutoffs& configured, const CommitRecord& head);
 
 // Otherwise attempts of this duration move `cutoffs` earlier, if they are not at their earliest.
 bool is_within_cutoffs(Duration attempt_duration, const Cutoffs& cutoffs);

@@ -29,6 +29,11 @@ Cutoffs HostContext::get_cutoffs() const {
   return head ? adjust_cutoffs(cluster.cutoffs, head->record) : cluster.cutoffs;
 }
 
+Cutoffs HostContext::get_latest_cutoffs() const {
+  const std::optional<CommitEntry>& head = view.get_heads().commit;
+  return head ? compute_latest_cutoffs(cluster.cutoffs, head->record) : cluster.cutoffs;
+}
+
 std::vector<std::string> HostContext::list_hosts(AreaRange range, Index area_count) const {
   return tree.has_area_nodes() ? tree.get_hosts(range, area_count) : std::vector{environment.get_node_name()};
 }

@@ -35,6 +35,7 @@ class HostContext {
   bool check_time_reached(std::int64_t time_ms) { return check_time_reached(time_ms, trigger); }
   // The configured cutoffs, adjusted to the measured duration of an attempt.
   [[nodiscard]] Cutoffs get_cutoffs() const;
+  [[nodiscard]] Cutoffs get_latest_cutoffs() const;
 
   // Returns those of an edge of the tree. A coordinator that runs all ranges hears only its own.
   [[nodiscard]] std::vector<std::string> list_hosts(AreaRange range, Index area_count) const;

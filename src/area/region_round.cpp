@@ -84,8 +84,9 @@ const RangeOffer* RegionRound::select_offer(std::size_t child) {
 // A live child makes an offer at its own factor cutoff, or later by what it waits for its own children.
 bool RegionRound::check_wait_ended(const ChildLink& link) {
   const Duration level_margin = (round_.get_resend_interval() / 6) + (round_.host.cluster.round_trip / 2);
-  const Duration margin = link.is_alive() ? count_levels(link.get_range()) * level_margin : Duration(0);
-  return round_.check_time_reached(round_.get_factor_cutoff_time_ms() + margin.count());
+  const Duration margin = count_levels(link.get_range()) * level_margin;
+  return round_.check_time_reached(round_.get_factor_cutoff_time_ms()) &&
+         (!link.is_alive() || round_.check_time_reached(round_.get_latest_factor_cutoff_time_ms() + margin.count()));
 }
 
 void RegionRound::advance_selection() {

@@ -35,6 +35,10 @@ class RoundContext {
     return std::max(get_resend_interval(), host.cluster.round_trip + (get_resend_interval() / 3));
   }
   [[nodiscard]] std::int64_t get_factor_cutoff_time_ms() const;
+  // For a child that is still at work.
+  [[nodiscard]] std::int64_t get_latest_factor_cutoff_time_ms() const {
+    return std::max(get_factor_cutoff_time_ms(), snapshot_id + host.get_latest_cutoffs().factors.count());
+  }
   // For what a working host does at once.
   [[nodiscard]] Duration get_hedge_delay() const { return (get_resend_interval() / 6) + host.cluster.round_trip; }
   [[nodiscard]] bool is_large(const RangeOffer& offer) const {

@@ -219,7 +219,8 @@ Duration SnapshotRound::get_publication_delay(const OfferStatus& status) {
                (configured.commit - configured.factors) / 2) /
       kRankCount;
   const double gap_share = compute_gap_share(status, rounds_.find_root()->get_context().get_area_count());
-  return context_.get_cutoffs().factors + (rank_duration * rank) +
+  // A slow attempt would outlast an earlier delay, and then win against the better one that started just after it.
+  return (rank == 0 ? context_.get_cutoffs() : configured).factors + (rank_duration * rank) +
          std::chrono::round<Duration>(rank_duration * gap_share / 4);
 }
 

@@ -55,8 +55,16 @@ class GeneratedCluster : public ServiceCluster {
     for (const Json& area : areas) {
       for (const std::string stream : area.at("streams")) {
         for (const Json& url : stream == failed_stream ? Json::array() : area.at("gateways")) {
-          start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, frames_[stream]},
-                        only_gateway.value_or(get_gateway(url)));
+          const auto send_frame = [=, this, gateway = only_gateway.value_or(get_gateway(url))] {
+            start_request(
+                {"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, frames_[stream]},
+                gateway);
+          };
+          if (stream_delays.contains(stream)) {
+            simulation.schedule_event(stream_delays.at(stream), send_frame);
+          } else {
+            send_frame();
+          }
         }
       }
     }
@@ -123,6 +131,8 @@ class GeneratedCluster : public ServiceCluster {
 
   Json areas;
   Duration frame_delay{0};
+  // They add to `frame_delay`.
+  std::map<std::string, Duration> stream_delays;
   std::string failed_stream;
 
  private:
@@ -347,6 +357,82 @@ TEST(AreasTest, ConflictAfterASpeculativeAttemptIsNamed) {
                           GeneratedCluster::get_gateway(area.at("gateways").front()));
   });
   EXPECT_EQ(estimate.at("conflicting_streams"), Json::array({stream}));
+}
+
+TEST(AreasTest, SpeculationIsRepeatedAfterAnUnexpectedlyLateFrame) {
+  GeneratedCluster cluster(12, 3000);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("gateway") ? 1 : 25);
+  };
+  std::int64_t commit_time_ms = 0;
+  cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const protocol::Envelope& message) {
+    commit_time_ms =
+        commit_time_ms == 0 && message.has_commit_notice() ? cluster.simulation.get_time_ms() : commit_time_ms;
+    return std::vector{Duration(1)};
+  };
+  const Json& streams = cluster.areas.back().at("streams");
+  cluster.failed_stream = streams.back();
+  cluster.stream_delays[streams.front()] = Duration(600);
+  const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "table=zones").at("missing_streams"),
+            Json::array({cluster.failed_stream}));
+  EXPECT_LE(commit_time_ms - snapshot_id - cluster.cluster.cutoffs.inputs.count(), 50);
+}
+
+TEST(AreasTest, SlowGroupIsFreshWithoutAStreamThatUsuallyArrivesAtTheInputCutoff) {
+  GeneratedCluster cluster(4, 4000);
+  const std::string stream = cluster.areas.back().at("streams").back();
+  cluster.stream_delays[stream] = cluster.cluster.cutoffs.inputs - Duration(20);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("worker") ? 200 : 1);
+  };
+  cluster.failed_stream = stream;
+  const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+  // A stale estimate would be replaced by a complete one until its delay has ended.
+  cluster.simulation.run_for(cluster.cluster.cutoffs.get_skip_cutoff() - Duration(150));
+  EXPECT_EQ(cluster.get_json("/v1/estimates/latest?table=zones").at("snapshot_id"), snapshot_id);
+  EXPECT_EQ(cluster.count_stale_zones(snapshot_id), 0);
+}
+
+TEST(AreasTest, WorseOfferOfATwinStartsNoSecondSolveWhileTheFirstTakesItsUsualTime) {
+  GeneratedCluster cluster(4, 4000);
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("worker") ? 200 : 1);
+  };
+  cluster.publish_generated_snapshot();
+  std::set<Digest> solve_digests;
+  cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, const std::string& receiver,
+                                                                const protocol::Envelope& message) {
+    if (message.has_correction_batch()) {
+      solve_digests.insert(message.correction_batch().solve_digest());
+    }
+    return std::vector(receiver == "area-0" && message.has_factor_batch() ? 0 : 1, Duration(1));
+  };
+  cluster.frame_delay = Duration(800);
+  cluster.publish_generated_snapshot();
+  EXPECT_EQ(solve_digests.size(), 1);
+}
+
+TEST(AreasTest, EarlyCutoffsOfASlowTreeAwaitTheUsualFramesAndTheirPasses) {
+  GeneratedCluster cluster(12, 3000);
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("gateway") ? 1 : 85);
+  };
+  cluster.stream_delays[cluster.areas.back().at("streams").back()] = Duration(620);
+  std::set<Digest> solve_digests;
+  cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const protocol::Envelope& message) {
+    if (message.has_correction_batch()) {
+      solve_digests.insert(message.correction_batch().solve_digest());
+    }
+    return std::vector{Duration(1)};
+  };
+  cluster.send_generated_snapshot();
+  cluster.publish_generated_snapshot();
+  solve_digests.clear();
+  cluster.publish_generated_snapshot();
+  EXPECT_EQ(solve_digests.size(), 1);
 }
 
 // Late frames delay the speculation, in their own snapshot and in the next.

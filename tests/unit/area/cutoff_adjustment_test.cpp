@@ -21,5 +21,14 @@ TEST(CutoffAdjustmentTest, ShortAttemptsRestoreTheCutoffsOnlyWithoutShedding) {
   EXPECT_EQ(record_attempts(Duration(100)), Cutoffs().inputs);
 }
 
+TEST(CutoffAdjustmentTest, OnlyTheSecondInterruptedAttemptAfterAStartMovesTheCutoffs) {
+  CommitRecord head;
+  const SnapshotLoad load{.was_interrupted = true, .attempt_duration = Duration(280)};
+  record_attempt_duration(CommitRecord(head), load, head);
+  EXPECT_EQ(adjust_cutoffs({}, head).inputs, Cutoffs().inputs);
+  record_attempt_duration(CommitRecord(head), load, head);
+  EXPECT_LT(adjust_cutoffs({}, head).inputs, Cutoffs().inputs);
+}
+
 }  // namespace
 }  // namespace gridse::protocol
