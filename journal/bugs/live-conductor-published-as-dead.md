@@ -22,3 +22,6 @@ They have no value, or that of their own voltmeter, which the alarms then judge.
 **Tests.** `tests/system/test_energization.py`, with OpenDSS as the truth. Two tests of `test_phase_exactness.py` required `deenergized` for a backfed conductor, and now require its magnitude.
 
 **Cost.** One more pass over the conductors at each switching of a per-phase network with a de-energized phase. A plan with a backfed conductor gets the column `conductor_is_backfed`; other plans keep their bytes.
+
+**Later (K282).** Any shunt had grounded a star point, and any load a phase. The tracer now compares admittances at the specified powers, so a star behind a large reactor and a lightly loaded cable are backfed.
+A floating wye-delta bank remains: the supply tracer takes each of its coils as excited by one phase. Changing that rule needs to know which star points are grounded, or every single-phase transformer loses its supply with another phase.

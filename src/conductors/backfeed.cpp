@@ -7,6 +7,11 @@ namespace {
 
 using Coil = power_flow::SupplyTracer::Coil;
 
+// Both keep the voltage of a de-energized conductor below about 0.05 pu: the admittance that grounds a star point over
+// that of its legs, and the admittance of a phase's loads over the susceptance of its lines.
+constexpr double kGroundingRatio = 20;
+constexpr double kLoadingRatio = 10;
+
 class BackfeedTracer {
  public:
   BackfeedTracer(const power_flow::SupplyTracer& tracer, const std::vector<bool>& is_energized,
@@ -14,14 +19,21 @@ class BackfeedTracer {
       : is_energized_(is_energized), ground_(is_energized.size()), sets_(ground_ + 1) {
     join_wires(tracer, connections);
     for (const std::vector<Coil>& coils : tracer.get_cores()) add_core(coils);
-    for (const auto [first, second] : connections.legs) add_leg(std::min(first, ground_), std::min(second, ground_));
+    for (const LegPath& leg : connections.legs)
+      add_leg(std::min(leg.conductors[0], ground_), std::min(leg.conductors[1], ground_));
   }
 
-  std::vector<bool> list_flags(std::span<const Index> exposed_conductors) {
+  std::vector<bool> list_flags(const Connections& connections) {
     const std::vector<bool> is_loaded = mark_roots(loaded_conductors_);
+    const std::vector<double> admittances = sum_admittances(connections.legs);
+    std::vector<double> susceptances(ground_ + 1);  // by root
+    for (Index conductor = 0; const float susceptance : connections.susceptances)
+      susceptances[sets_.find_root(conductor++)] += susceptance;
     std::vector<bool> has_voltage(ground_ + 1);  // by root
-    for (const Index conductor : exposed_conductors) {
-      if (const Index root = sets_.find_root(conductor); !is_loaded[root]) has_voltage[root] = true;
+    for (const Index conductor : connections.exposed_conductors) {
+      const Index root = sets_.find_root(conductor);
+      has_voltage[root] =
+          !is_loaded[root] || (admittances[root] > 0 && admittances[root] < kLoadingRatio * susceptances[root]);
     }
     for (Index conductor = 0; conductor < ground_; ++conductor) {
       if (is_energized_[conductor]) has_voltage[sets_.find_root(conductor)] = true;
@@ -40,6 +52,35 @@ class BackfeedTracer {
     return flags;
   }
 
+  // Returns by root the sum over the legs that end there.
+  std::vector<double> sum_admittances(std::span<const LegPath> legs) {
+    std::vector<double> sums(ground_ + 1);
+    for (const LegPath& leg : legs) {
+      for (const Index conductor : leg.conductors)
+        sums[sets_.find_root(std::min(conductor, ground_))] += leg.admittance;
+    }
+    return sums;
+  }
+
+  // A winding that energizes a neutral holds it, however weak its grounding is.
+  void ground_neutrals(std::span<const LegPath> legs) {
+    std::vector<LegPath> groundings;
+    std::ranges::copy_if(legs, std::back_inserter(groundings), [&](const LegPath& leg) {
+      const auto [first, second] = std::ranges::minmax(leg.conductors);
+      return leg.is_shunt && first < ground_ && second >= ground_ && is_neutral_[first];
+    });
+    const std::vector<double> totals = sum_admittances(legs);
+    const std::vector<double> grounding_sums = sum_admittances(groundings);
+    std::vector<Index> grounded_conductors;
+    for (const LegPath& leg : groundings) {
+      const Index conductor = std::ranges::min(leg.conductors);
+      const Index root = sets_.find_root(conductor);
+      if (is_energized_[conductor] || grounding_sums[root] >= kGroundingRatio * (totals[root] - grounding_sums[root]))
+        grounded_conductors.push_back(conductor);
+    }
+    for (const Index conductor : grounded_conductors) sets_.merge_sets(conductor, ground_);
+  }
+
   // Sets is_neutral_ and is_grounded_.
   void join_wires(const power_flow::SupplyTracer& tracer, const Connections& connections) {
     for (const auto [first, second] : tracer.get_wires()) sets_.merge_sets(first, second);
@@ -48,9 +89,7 @@ class BackfeedTracer {
     const std::vector<bool> has_neutral = mark_roots(connections.neutrals);
     for (Index conductor = 0; conductor <= ground_; ++conductor)
       is_neutral_.push_back(has_neutral[sets_.find_root(conductor)]);
-    for (const Index conductor : connections.shunted_conductors) {
-      if (is_neutral_[conductor]) sets_.merge_sets(conductor, ground_);
-    }
+    ground_neutrals(connections.legs);
     // A wire that ends at ground has one pin.
     for (const std::vector<Coil>& coils : tracer.get_cores()) {
       if (coils.size() == 1 && coils[0].conductors.size() == 1) sets_.merge_sets(coils[0].conductors[0], ground_);
@@ -95,7 +134,7 @@ class BackfeedTracer {
 
 std::vector<bool> find_backfed_conductors(const power_flow::SupplyTracer& tracer, const std::vector<bool>& is_energized,
                                           const Connections& connections) {
-  return BackfeedTracer(tracer, is_energized, connections).list_flags(connections.exposed_conductors);
+  return BackfeedTracer(tracer, is_energized, connections).list_flags(connections);
 }
 
 }  // namespace gridse::conductors

@@ -62,16 +62,25 @@ std::vector<Complex> compute_loaded_voltages(const power_flow::Circuit& circuit)
   return power_flow::Solver(circuit).compute_first_step({std::vector<Complex>(circuit.loads.size())})[0];
 }
 
+double compute_leg_admittance(const power_flow::Circuit& circuit, grid::ElementLocation appliance, Index leg) {
+  const power_flow::ElementRange& range = circuit.get_range(appliance);
+  if (power_flow::has_matrix(appliance.component)) return std::abs(circuit.get_admittance(range, leg, leg));
+  const power_flow::Load& load = circuit.loads[range.first_value + leg];
+  const double power = std::abs(load.specified_power) / circuit.get_base_power();
+  return std::isfinite(power) ? power / (load.rated_voltage * load.rated_voltage) : 0;
+}
+
 }  // namespace
 
 ConductorNetwork::ConductorNetwork(grid::Network loaded)
     : network_(std::move(loaded)), index_(network_), statuses_(list_statuses(network_)) {
   set_statuses(std::vector<bool>(statuses_.size()), network_);
   circuit_ = power_flow::build_circuit(network_, index_);
-  circuit_.admittances = {};
   add_buses();
   add_contacts();
   add_paths();
+  add_susceptances();
+  circuit_.admittances = {};
   describe_conductors(statuses_);
   if (const std::vector<bool> statuses = supply_all_conductors(statuses_); statuses != statuses_)
     describe_conductors(statuses);
@@ -139,10 +148,11 @@ void ConductorNetwork::add_paths() {
       std::as_const(network_), [&](grid::ElementLocation location, const auto& element, std::uint8_t terminal, bool) {
         if constexpr (requires { element.node; }) {
           const Index node = index_.get_element(element.node).index;
-          for (const grid::Leg leg : grid::get_wiring(network_, element.id, 1).terminals[0]) {
+          for (Index index = 0; const grid::Leg leg : grid::get_wiring(network_, element.id, 1).terminals[0]) {
             paths_.push_back({status,
                               location.component,
-                              {circuit_.find_conductor(node, leg.first), circuit_.find_conductor(node, leg.second)}});
+                              {circuit_.find_conductor(node, leg.first), circuit_.find_conductor(node, leg.second)},
+                              compute_leg_admittance(circuit_, location, index++)});
           }
         } else {
           for (const power_flow::Port& port : circuit_.get_ports(circuit_.get_range(location))) {
@@ -152,6 +162,21 @@ void ConductorNetwork::add_paths() {
         }
         ++status;
       });
+}
+
+// The series admittances of a row cancel each other.
+void ConductorNetwork::add_susceptances() {
+  susceptances_.resize(circuit_.get_conductor_count());
+  for (const grid::Component component : {grid::Component::kLine, grid::Component::kAsymLine}) {
+    for (const power_flow::ElementRange& range : circuit_.elements[static_cast<std::size_t>(component)]) {
+      for (Index row = 0; row < range.port_count; ++row) {
+        double sum = 0;
+        for (Index column = 0; column < range.port_count; ++column)
+          sum += circuit_.get_admittance(range, row, column).imag();
+        susceptances_[circuit_.get_ports(range)[row].conductors[0]] = static_cast<float>(std::max(sum, 0.0));
+      }
+    }
+  }
 }
 
 ConductorNetwork::Wires ConductorNetwork::list_closed_wires(const std::vector<bool>& statuses) const {
@@ -255,14 +280,16 @@ void ConductorNetwork::mark_backfed_conductors(const Wires& wires, const std::ve
   const auto is_live = [](const Conductor& entry) { return entry.is_energized && !entry.description.is_neutral; };
   const auto is_dead = [](const Conductor& entry) { return !entry.is_energized && !entry.description.is_neutral; };
   if (std::ranges::none_of(conductors, is_dead)) return;
-  Connections connections;
+  Connections connections{.susceptances = susceptances_};
   std::ranges::copy_if(wires, std::back_inserter(connections.wires),
                        [&](const auto& wire) { return wire[1] != circuit_.get_conductor_count(); });
-  for (const auto& [status, component, ends] : paths_) {
+  for (const auto& [status, component, ends, admittance] : paths_) {
     if (!statuses_[status]) continue;
-    (component == grid::Component::kLink ? connections.wires : connections.legs).push_back(ends);
-    if (component == grid::Component::kShunt && std::ranges::max(ends) == power_flow::kGroundIndex)
-      connections.shunted_conductors.push_back(std::ranges::min(ends));
+    if (component == grid::Component::kLink) {
+      connections.wires.push_back(ends);
+    } else {
+      connections.legs.push_back({ends, admittance, component == grid::Component::kShunt});
+    }
   }
   for (const Bus& bus : buses_) {
     const bool has_live_phase =

@@ -61,11 +61,13 @@ class ConductorNetwork {
     Index status = 0;
     grid::Component component = grid::Component::kLink;
     std::array<Index, 2> conductors{};  // indices into `circuit_`, or power_flow::kGroundIndex
+    double admittance = 0;              // as in LegPath
   };
 
   void add_buses();
   void add_contacts();
   void add_paths();
+  void add_susceptances();
   [[nodiscard]] Wires list_closed_wires(const std::vector<bool>& statuses) const;
   [[nodiscard]] std::vector<bool> trace_supply(const std::vector<bool>& statuses) const;
   // Returns `statuses` with further elements closed, so that as many conductors as possible have a supply.
@@ -88,6 +90,7 @@ class ConductorNetwork {
   power_flow::Circuit circuit_;
   std::vector<Contact> contacts_;
   std::vector<Path> paths_;
+  std::vector<float> susceptances_;  // as in Connections
   std::vector<Bus> buses_;
   boost::unordered_flat_map<Id, Index> bus_indices_;
   // These have equal indices. A description is that under a supply, and has the voltage 0 if none is possible.

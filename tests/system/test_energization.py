@@ -14,6 +14,14 @@ DELTA_WYE = """
 new transformer.shop buses=[yard shop] conns=[delta wye] kvs=[12.47 0.48] kvas=[300 300] xhl=5
 new load.shop bus1=shop kv=0.48 kw=15 kvar=4 model=2
 """
+GROUNDED_STAR = """
+new load.y bus1=yard.1.2.3.4 kv=12.47 kw=300 model=2
+new reactor.star phases=1 bus1=yard.4 r=1 x={reactance_ohm}
+"""
+LONG_CABLE = """
+new line.cable bus1=yard bus2=shop linecode=three length=20 units=km
+new load.y bus1=shop kv=12.47 kw={power_kw} model=2
+"""
 # The addition, and the phases at its buses that are backfed, and those that are dead.
 CASES = {
     "delta_wye_transformer": (OPEN_PHASE + DELTA_WYE, {("yard", 2), ("shop", 2), ("shop", 3)}, set()),
@@ -21,6 +29,10 @@ CASES = {
     "floating_star": (OPEN_PHASE + "new load.y bus1=yard.1.2.3.4 kv=12.47 kw=9 model=2\n", {("yard", 2)}, set()),
     "spare_wire": (OPEN_PHASE + "new load.y bus1=yard.1 phases=1 kv=7.2 kw=9\n", {("yard", 2)}, set()),
     "grounded_load": (OPEN_PHASE + "new load.y bus1=yard kv=12.47 kw=300 model=2\n", set(), {("yard", 2)}),
+    "star_with_reactor": (OPEN_PHASE + GROUNDED_STAR.format(reactance_ohm=600), {("yard", 2)}, set()),
+    "star_with_small_reactor": (OPEN_PHASE + GROUNDED_STAR.format(reactance_ohm=5), set(), {("yard", 2)}),
+    "lightly_loaded_cable": (OPEN_PHASE + LONG_CABLE.format(power_kw=1), {("yard", 2), ("shop", 2)}, set()),
+    "loaded_cable": (OPEN_PHASE + LONG_CABLE.format(power_kw=100), set(), {("yard", 2), ("shop", 2)}),
     "load_to_neutral": (
         opendss_circuits.FOUR_WIRES
         + """
@@ -83,27 +95,13 @@ def test_only_a_conductor_without_voltage_is_deenergized(run_gridse, gridse_bina
             assert abs(magnitude - true_magnitude) < (0.05 if key in dead_phases else 4 * sigma)
 
 
-# Each gives the open phase of the bus "yard" 0.25 to 0.5 pu.
-MISSED_BACKFEEDS = {
-    "floating_wye_delta": """
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282: the floating star point counts as a supply")
+def test_phase_that_a_floating_wye_delta_feeds_is_right_or_has_no_value(run_gridse, gridse_binary, tmp_path):
+    addition = """
         new transformer.shop buses=[yard.1.2.3.4 shop] conns=[wye delta] kvs=[12.47 0.48] kvas=[300 300] xhl=5
         new load.shop bus1=shop conn=delta kv=0.48 kw=30 kvar=4 model=2
-        """,
-    "star_with_reactor": """
-        new load.y bus1=yard.1.2.3.4 kv=12.47 kw=300 model=2
-        new reactor.star phases=1 bus1=yard.4 r=10 x=600
-        """,
-    "lightly_loaded_cable": """
-        new line.cable bus1=yard bus2=shop linecode=three length=20 units=km
-        new load.y bus1=shop kv=12.47 kw=1 model=2
-        """,
-}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282: some backfed conductors are published as 0")
-@pytest.mark.parametrize("name", MISSED_BACKFEEDS)
-def test_backfed_conductor_is_right_or_has_no_value(run_gridse, gridse_binary, tmp_path, name):
-    _, phases = estimate_circuit(run_gridse, gridse_binary, tmp_path, OPEN_PHASE + MISSED_BACKFEEDS[name])
+        """
+    _, phases = estimate_circuit(run_gridse, gridse_binary, tmp_path, OPEN_PHASE + addition)
 
     _, magnitude, sigma, true_magnitude = phases["yard", 2]
     assert magnitude is None or abs(magnitude - true_magnitude) < max(0.05, 6 * (sigma or 0))
