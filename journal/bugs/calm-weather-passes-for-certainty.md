@@ -46,7 +46,9 @@ A group now defers at most eight flows, and no distribution transformer's tap if
 The preset's weather is calm, so it shows only the cost. A feeder without held readings pays one scan of their labels. Calibrated, `harsh` has 0.52 times the baseline's error instead of 0.41, above the benchmark's limit of 0.5.
 At 4,000 buses a snapshot took 19 to 28 ms instead of 17 to 24 under `field,held`, and 15 to 22 instead of 15 to 19 under `field`. Those are three runs on a saturated machine, and include other fixes of this release.
 
-**Still open (K332).** A feeder with one 400 V grid of held voltmeters cannot tell a supply step from that grid's tap.
+**Fixed later (K332).** A feeder with one 400 V grid of held voltmeters cannot tell a supply step from that grid's tap, and the vote gave the tap. A significant distance that half of the sections show is now covered at 4.5 σ.
+On 60 random small feeders, supply steps of 0.02 to 0.08 pu misled in 16 before and in none now. Wrong taps mislead in none either way, but their RMS error rises from 0.0031 to 0.0057 pu. Calm snapshots are unchanged.
+Several such feeders beside one busbar voltmeter were not measured.
 
 **Tests.** `test_held_values.py`, `RaisesCommonErrorsThatAnEarlierReleaseLearnedAsZero` and `KeepsItsFactorSmallIfHeldVoltagesLeaveTheTapsUnchecked`. The reference computes the new variances, and allows the larger ones only where its own residuals show a change.
 `test_errors_that_widen_pseudo_loads_raise_their_learned_tolerance` asserted that calm snapshots lower `common_load` below 0.02, which was this bug.

@@ -23,3 +23,14 @@ Testing only without the other phases would have lost the rejection of one wrong
 | A line above no voltmeter is sound | It has a joint whose losses are below the noise of the flows |
 
 Error bars that are true of both would have a σ of 0.04 pu for the first and grow with the sag, and would cover any drop on every unmeasured lateral for the second. Neither was built.
+
+**Two sensors (K330).** One of two voltmeters was 3 to 8% wrong, on IEEE 13 and 123.
+
+| Attempt | Cases over 6 σ |
+|---|---|
+| Before | 3 of 160, and 7 of 320 |
+| Test each sensor with the other one trusted | 21 of 160: the prediction's variance, which had provided most of the cover, vanishes |
+| The larger of both tests | 3 of 160: the error is the same either way |
+| **Count a disputed error √2 times** | 2 of 320. Both rows widen, so the posterior had half of the intended variance, while the value can sit at one sensor |
+
+With good sensors, the RMS error and the median σ are unchanged. The table still has no hypothesis of a fault in all phases.

@@ -92,10 +92,7 @@ def test_checker_reports_a_wrong_variance_of_held_voltages_that_nothing_contradi
     assert finding in scale_variances(estimate, set(substation.held_voltage_ids), factor).find_disagreements(network)
 
 
-@pytest.mark.parametrize(
-    "supply_pu",
-    [1.02, pytest.param(0.97, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K332: wrong tap"))],
-)
+@pytest.mark.parametrize("supply_pu", [1.02, 0.97, 1.08])
 def test_error_bars_cover_a_supply_step_above_the_only_grid_of_held_voltmeters(case, supply_pu):
     feeder, held_ids, rng = Feeder(7), [], np.random.default_rng(1)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)

@@ -58,8 +58,10 @@ def test_loadings_cover_a_listed_fault_of_a_flow_sensor(case, gain):
         assert error < max(6 * estimate.elements[line]["loading_sigma"], 0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K330: no hypothesis is a fault of all three phases")
-@pytest.mark.parametrize(("gain", "seed"), [(0.97, 1), (1.08, 2)])
+COMMON_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K330: no hypothesis has all three phases")
+
+
+@pytest.mark.parametrize(("gain", "seed"), [pytest.param(0.97, 1, marks=COMMON_FAULT), (1.08, 2)])
 def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(
     gridse_binary, run_gridse, reference_data, tmp_path, gain, seed
 ):

@@ -1,5 +1,7 @@
 #include "estimation/level/voltage_channels.h"
 
+#include <numbers>
+
 #include "estimation/error_model/faults.h"
 #include "estimation/level/linear_system.h"
 
@@ -25,9 +27,10 @@ double spread_variance(double variance, double difference_variance, std::size_t 
   return half + std::sqrt(square(half) + (other_count * variance * difference_variance));
 }
 
-// Appends each of `channels` with its covering variance to `variances`.
+// Appends each of `channels` with its covering variance to `variances`. `has_one_rival` says that the fragment has one
+// other sensor. A contradiction then widens both, and the posterior has only half of the variance of each.
 void test_sensor(Problem& problem, const std::shared_ptr<const Partition>& partition, std::span<const Index> channels,
-                 std::vector<std::pair<Index, double>>& variances) {
+                 bool has_one_rival, std::vector<std::pair<Index, double>>& variances) {
   Problem reduced = problem;
   for (const Index index : channels) reduced.rows[index].total_variance[0] = kOmittedVariance;
   LinearSystem system;
@@ -39,7 +42,10 @@ void test_sensor(Problem& problem, const std::shared_ptr<const Partition>& parti
     const Row& row = problem.rows[index];
     const double variance = std::abs(posterior.rows[index].covariance(0, 0));
     is_checked &= variance < square(kVisibleSigmaCount) * row.variance[0];
-    const double covering_variance = compute_covering_variance(row, posterior.rows[index].residual[0], variance);
+    const double error = posterior.rows[index].residual[0];
+    const bool is_disputed = has_one_rival && square(error) > variance + row.variance[0];
+    const double covering_variance =
+        compute_covering_variance(row, (is_disputed ? std::numbers::sqrt2 : 1) * error, variance);
     const double row_variance = spread_variance(covering_variance, std::abs(row.predicted_variance), channels.size());
     // The share of its prediction that the other channels have contributed.
     const double coupling = std::clamp(1 - (row.predicted_variance / variance), 0.0, 1.0);
@@ -81,7 +87,7 @@ void cover_common_voltage_faults(Problem& problem, const std::shared_ptr<const P
     if (is_deferring) {
       for (const Index index : channels) problem.rows[index].is_checked = false;
     } else {
-      test_sensor(problem, partition, channels, variances);
+      test_sensor(problem, partition, channels, sensor_counts[fragment] == 2, variances);
     }
   }
   for (const auto& [index, variance] : variances) {

@@ -15,6 +15,7 @@ using grid::Tolerance;
 // The standard deviation in pu of an unreported change of the supply voltage, and the prior odds of one.
 constexpr double kSupplyChangeSigma = 0.01;
 constexpr double kSupplyChangeOdds = 0.01;
+constexpr double kLargestSupplyChange = 0.15;
 // In pu. The error of the start point in the difference between two groups of a feeder's voltages.
 constexpr double kStartDifferenceSigma = 0.0015;
 // Its error in the sum of a subtree's injections, as a share of their sizes.
@@ -74,8 +75,14 @@ struct TreeReadings {
   double head_change = 0;
 };
 
-// Returns how far the held voltages are from the measured ones, and the variance of that without a common change.
-std::pair<double, double> compare_voltages(TreeReadings& tree, const grid::Tolerances& tolerances) {
+// How far the held voltages are from the measured ones.
+struct VoltageComparison {
+  double difference = 0;           // that a majority of the sections shows
+  double disputed_difference = 0;  // that half of them show
+  double variance = 0;             // without a common change
+};
+
+VoltageComparison compare_voltages(TreeReadings& tree, const grid::Tolerances& tolerances) {
   const double tree_residual = compute_median(tree.measured_residuals);
   std::vector<double> differences;
   double precision = 0;
@@ -92,7 +99,9 @@ std::pair<double, double> compare_voltages(TreeReadings& tree, const grid::Toler
   // The difference of one section may be a wrong tap, so it takes a majority with this further vote.
   if (!has_direct_comparison) differences.push_back(0);
   std::ranges::sort(differences);
-  return {std::clamp(0.0, differences[(differences.size() - 1) / 2], differences[differences.size() / 2]),
+  const double lower = differences[(differences.size() - 1) / 2];
+  const double upper = differences[differences.size() / 2];
+  return {std::clamp(0.0, lower, upper), std::max(-lower, upper),
           (1 / tree.measured_precision) + (1 / precision) + square(kStartDifferenceSigma)};
 }
 
@@ -100,14 +109,19 @@ std::pair<double, double> compare_voltages(TreeReadings& tree, const grid::Toler
 double compute_supply_variance(TreeReadings& tree, const grid::Tolerances& tolerances) {
   constexpr double kPriorVariance = square(kSupplyChangeSigma);
   if (tree.measured_residuals.empty()) return kPriorVariance;
-  const auto [difference, variance] = compare_voltages(tree, tolerances);
+  const auto [difference, disputed_difference, variance] = compare_voltages(tree, tolerances);
   const double gain = kPriorVariance / (kPriorVariance + variance);
   const double odds =
       kSupplyChangeOdds * std::sqrt(1 - gain) * approximate_exponential(gain * square(difference) / variance / 2);
   const double probability = std::max((odds / (1 + odds)) - kNegligibleFaultOdds, 0.0);
-  // The first term is what the measured voltages cannot show. The substation's other feeders share the second.
+  const bool is_disputed = square(disputed_difference) > square(kVisibleSigmaCount) * variance;
+  const double disputed_shift =
+      is_disputed ? std::min(disputed_difference - std::abs(difference), kLargestSupplyChange) : 0;
+  // The first term is what the measured voltages cannot show. The substation's other feeders share the second. The
+  // third covers a change of the supply that reads like wrong taps.
   return (square(std::max(1 - gain, tree.head_change)) * kPriorVariance) +
-         (Evidence::kFeedersPerSubstation * probability * std::min(square(difference), kPriorVariance));
+         (Evidence::kFeedersPerSubstation * probability * std::min(square(difference), kPriorVariance)) +
+         square(disputed_shift / kAlternativeSigmaCount);
 }
 
 class DriftBuilder {
