@@ -12,3 +12,6 @@ The opening alarm did not rise either: a backfed conductor carries current, and 
 **Tests.** `SagDepthTest` and `DeadVoltmeterTest` in `tests/unit/alarms/outages_test.cpp`.
 
 **Cost.** A few comparisons per rejected reading. No format changes.
+
+**Later (K283).** That also trusted a 0 beside a working voltmeter. The collector has no inputs, so another voltmeter at the bus refutes it unless that is rejected too, or all readings beyond the bus are zero.
+Inside a loop, a silent second voltmeter can thus hide the undervoltage alarm of an outage; the zone is still suspect.

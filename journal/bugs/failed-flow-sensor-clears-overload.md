@@ -11,6 +11,9 @@ What the other readings overstated in the violation's snapshot is subtracted fir
 
 A lone head sensor that falls to a plausible value still clears the alarm, since a real recovery gives the same readings.
 
+**Result.** Of 40 alarms on SimBench, 2 still clear. There, unmetered loads at the busbar could explain the transformer's reading, so the others do not contradict the sensor by 4 σ (K240). All 20 real recoveries clear.
+That the transformer's flow has not changed would decide it, but an old reference snapshot could then hold a recovered alarm.
+
 **Wrong guess.** The first version took only the sensors of the feeders that report the elements, and still cleared 6 of 12. A head line is reported by the feeder above, and its sensor belongs to the one below.
 
 **Cost.** Up to three more solves in each scope when an overload ends, at background priority. A recovery that rests on one sensor needs the full scope. The pass is unchanged.

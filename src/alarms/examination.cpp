@@ -431,6 +431,15 @@ std::set<Id> list_fallen_sensors(const Case& earlier, const Case& later, const A
   return sensor_ids;
 }
 
+// The other readings may have been too high in the earlier snapshot too, which shows nothing about the sensor.
+void subtract_earlier_bias(ElementSolver& earlier, Id sensor_id, Values& later_values) {
+  for (const auto& [id, value] : earlier.compute_values(remove_readings(earlier.inputs, {sensor_id}))) {
+    if (later_values.contains(id) && earlier.published_values.contains(id)) {
+      later_values.at(id).value -= std::max(value.value - earlier.published_values.at(id).value, 0.0);
+    }
+  }
+}
+
 bool is_fault_probable(const PublishedFeeders& feeders, Id sensor_id) {
   double probability = 0;
   for (const auto& [feeder_id, feeder] : feeders) {
@@ -538,34 +547,19 @@ std::set<Id> list_doubted_recoveries(const PublishedFeeders& earlier, const Publ
   for (const Id sensor_id : list_fallen_sensors(earlier_solver.inputs, later_solver.inputs, alarm)) {
     const bool is_sensor_doubted =
         !is_scope_complete || (is_fault_probable(later, sensor_id) && !is_fault_probable(earlier, sensor_id));
-    std::optional<Values> earlier_values;
-    // The other readings may have been too high in the earlier snapshot too, which shows nothing about this sensor.
-    const auto compute_bias = [&](Id id) {
-      if (!earlier_values) {
-        earlier_values = earlier_solver.compute_values(remove_readings(earlier_solver.inputs, {sensor_id}));
-      }
-      const Values& published = earlier_solver.published_values;
-      return earlier_values->contains(id) && published.contains(id)
-                 ? std::max(earlier_values->at(id).value - published.at(id).value, 0.0)
-                 : 0;
+    const auto is_doubted = [&](const Values::value_type& entry) {
+      const auto& [id, value] = entry;
+      const Values& published = later_solver.published_values;
+      return recovery.candidate_ids.contains(id) && published.contains(id) &&
+             !is_inside_limit(alarm, value, settings, /*counts_growth=*/false) &&
+             (is_sensor_doubted || value.value - published.at(id).value > estimation::kVisibleSigmaCount * value.sigma);
     };
-    for (auto [id, value] : later_solver.compute_values(remove_readings(later_solver.inputs, {sensor_id}))) {
-      const auto published = later_solver.published_values.find(id);
-      if (!recovery.candidate_ids.contains(id) || published == later_solver.published_values.end()) {
-        continue;
-      }
-      const auto is_doubted = [&] {
-        return !is_inside_limit(alarm, value, settings, /*counts_growth=*/false) &&
-               (is_sensor_doubted ||
-                value.value - published->second.value > estimation::kVisibleSigmaCount * value.sigma);
-      };
-      if (is_scope_complete && is_doubted()) {
-        value.value -= compute_bias(id);
-      }
-      if (is_doubted()) {
-        doubted_ids.insert(id);
-      }
+    Values values = later_solver.compute_values(remove_readings(later_solver.inputs, {sensor_id}));
+    if (is_scope_complete && std::ranges::any_of(values, is_doubted)) {
+      subtract_earlier_bias(earlier_solver, sensor_id, values);
     }
+    std::ranges::copy(values | std::views::filter(is_doubted) | std::views::keys,
+                      std::inserter(doubted_ids, doubted_ids.end()));
   }
   return doubted_ids;
 }

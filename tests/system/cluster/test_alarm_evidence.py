@@ -138,13 +138,22 @@ def test_head_sensor_that_fails_to_zero_does_not_clear_an_overload(start_alarmed
     assert all(has_active_alarm(cluster, readings) for _ in range(6))
 
 
-@pytest.mark.parametrize("gain", [0, 0.5, None], ids=["zero", "ratio", "healthy"])
-def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_alarmed_cluster, gain):
+ABSORBED_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K240: the busbar's load absorbs it")
+
+
+@pytest.mark.parametrize(
+    ("gain", "busbar_power"),
+    [(0, 0), (0.5, 0), (None, 0), pytest.param(0.5, 5e6, marks=ABSORBED_FAULT)],
+    ids=["zero", "ratio", "healthy", "unmetered_busbar_load"],
+)
+def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_alarmed_cluster, gain, busbar_power):
     grid = Substation()
     for _ in range(3):
         grid.add_feeder(0.1, meter_interval=100)
     heads = grid.dataset["line"][::35]
     heads[0]["i_n"] = 80
+    if busbar_power:
+        grid.add_load(grid.busbar, busbar_power + 0j)
     grid.add_voltage_sensor(grid.busbar, 2e-3)
     grid.add_power_sensor(grid.transformer, 1e5)
     sensor_id, *_ = (grid.add_power_sensor(head["id"], 2e4) for head in heads)

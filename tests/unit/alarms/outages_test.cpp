@@ -1,7 +1,6 @@
 // Generators that stop, and voltmeters that read far too low. A power flow is the truth.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "alarm_scenario.h"
@@ -106,9 +105,19 @@ TEST(DeadVoltmeterTest, ZeroThatAnotherVoltmeterRefutesRaisesNoAlarm) {
   ASSERT_FALSE(scenario.evaluate_snapshot(UNDERVOLTAGE));
   // The loads beyond the line 20 stop, which makes the zone suspect.
   scenario.set_levels({scenario.own.load_ids.begin() + 18, scenario.own.load_ids.end()}, 0);
-  const bool has_alarm = scenario.evaluate_snapshot(UNDERVOLTAGE);
-  // Expected failure: K283 of docs/known-issues.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_alarm), "has_alarm");
+  EXPECT_FALSE(scenario.evaluate_snapshot(UNDERVOLTAGE));
+}
+
+TEST(DeadVoltmeterTest, SilentVoltmeterAtTheSameBusRefutesNoOutage) {
+  AlarmScenario scenario;
+  scenario.set_levels(scenario.own.load_ids, 0);
+  scenario.add_voltmeter(scenario.own.node_ids[20]);
+  scenario.set_origins({scenario.add_voltmeter(scenario.own.node_ids[20]), scenario.own.end_voltmeter_id},
+                       std::nullopt);
+  scenario.modify_true_network = [&](grid::Network& network) {
+    std::ranges::find(network.lines, scenario.own.line_ids[2], &grid::Line::id)->from_status = false;
+  };
+  EXPECT_TRUE(scenario.evaluate_snapshot(UNDERVOLTAGE));
 }
 
 TEST(DeadVoltmeterTest, OutageThatNoSnapshotPrecedesRaisesAnAlarm) {
