@@ -12,9 +12,10 @@
 
 | Bug | What is known |
 |---|---|
-| K110, K111 | No real attempt yet. [The indistinguishable states](bus-shifts.md#what-remains) are known, but the output is not true of both. An outage that only generators' meters show is now among them at night: 29 of 40 mislead, where nearly every bus had been suspect |
-| K280, K283 | Both came with the fixes for idle generators and deep sags. K280's alarm is back; covering its buses needs earlier readings as an input of the estimate. K283 needs the inputs in the alarms' collector |
-| K330 to K332 | What remains of accuracy-4, 5 and 1: 1 of 148 cases, 3 of 88 (17 before), and 8 of 32 (20 before) |
+| K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Earlier readings](events-without-evidence.md) would show three quarters of the outages; that is measured, but not built |
+| K280 | It came with the fix for idle generators. Its alarm is back; covering its buses needs earlier readings as an input of the estimate, as for K110 |
+| K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 88 (17 before) |
+| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): 2 of 40 alarms clear |
 | K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
