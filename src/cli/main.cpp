@@ -19,16 +19,17 @@ namespace {
 
 // Huge pages speed up `gridse estimate` by a tenth. Nodes go without, because each allocator arena would hold
 // megabytes. They share an arena among 16 cores, so that a thread reuses the pages that another has freed, and keep
-// large blocks for the next snapshot too (journal/data-path.md).
+// large blocks for the next snapshot too (journal/data-path.md). With the default decay of 10 s, a sixth of a
+// snapshot's pages would be returned to the kernel before the next (journal/worker-cost.md).
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
   constexpr int kCoresPerArena = 16;
   static std::array<char, 64> options{};
   const std::string_view command = argument_count > 1 ? arguments[1] : "";
   if (command == "estimate") {
-    malloc_conf = "thp:always,metadata_thp:always";
+    malloc_conf = "thp:always,metadata_thp:always,oversize_threshold:0,dirty_decay_ms:-1";
   } else if (cpu_set_t cores{};
              (command == "node" || command == "replay") && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
-    fmt::format_to(options.data(), FMT_COMPILE("oversize_threshold:0,narenas:{}"),
+    fmt::format_to(options.data(), FMT_COMPILE("oversize_threshold:0,dirty_decay_ms:30000,narenas:{}"),
                    std::max(CPU_COUNT(&cores) / kCoresPerArena, 1));
     malloc_conf = options.data();
   }

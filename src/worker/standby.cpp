@@ -5,10 +5,11 @@
 namespace gridse::protocol {
 
 Standby::Standby(Environment& environment, const ClusterDescription& cluster, HedgeDelay& delay, SnapshotId snapshot_id,
-                 std::function<void(const Digest&)> on_due)
+                 Duration expected_own_duration, std::function<void(const Digest&)> on_due)
     : environment_(environment),
       delay_(delay),
       snapshot_id_(snapshot_id),
+      expected_own_duration_(expected_own_duration),
       on_due_(std::move(on_due)),
       late_time_(environment.get_monotonic_time() + (cluster.cutoffs.inputs * 3 / 4)) {}
 
@@ -84,7 +85,9 @@ Duration Standby::compute_due_time(const BackupPass& pass) const {
   if (!pass.notice_time) {
     return start_time;
   }
-  return std::max(start_time, std::min(*pass.notice_time, ready_time + (2 * get_own_duration())) + delay);
+  const Duration overdue_time =
+      std::max(ready_time + (2 * get_own_duration()), std::min(ready_time + (2 * expected_own_duration_), late_time_));
+  return std::max(start_time, std::min(*pass.notice_time, overdue_time) + delay);
 }
 
 bool Standby::check_pass_due(const Digest& plan_digest, InputFingerprint inputs) {

@@ -22,13 +22,15 @@ using InputFingerprint = std::uint64_t;
 class Standby {
  public:
   // `on_due` receives the plan digest of a feeder for which check_pass_due would now return true.
+  // `expected_own_duration` stands in for the own passes, which may not have begun when a primary's does.
   Standby(Environment& environment, const ClusterDescription& cluster, HedgeDelay& delay, SnapshotId snapshot_id,
-          std::function<void(const Digest&)> on_due);
+          Duration expected_own_duration, std::function<void(const Digest&)> on_due);
 
   // As a primary: from the time at which a pass is queued until it has ended or is abandoned. A repeated call replaces
   // its inputs.
   void begin_own_pass(const Digest& plan_digest, InputFingerprint inputs, const std::vector<std::string>& backups);
   void end_own_pass(const Digest& plan_digest, std::optional<InputFingerprint> reported_inputs);
+  [[nodiscard]] Duration get_own_duration() const;
 
   void add_notice(const ProgressNotice& notice);
   [[nodiscard]] bool has_primary_reported(InputFingerprint inputs) const {
@@ -59,13 +61,13 @@ class Standby {
   };
 
   [[nodiscard]] Duration compute_due_time(const BackupPass& pass) const;
-  [[nodiscard]] Duration get_own_duration() const;
   void send_notices();
   void release_due_passes();
 
   Environment& environment_;
   HedgeDelay& delay_;
   SnapshotId snapshot_id_;
+  Duration expected_own_duration_;
   std::function<void(const Digest&)> on_due_;
   // A later pass has no time to spare, so the minimum delay no longer applies. It is well after the start of
   // speculation and the end of a large network's ingest, whose passes would all run twice.

@@ -48,6 +48,7 @@ class Worker final : public Role {
         break;
       case Envelope::kAssignment:
         assignment_ = message.assignment();
+        first_assignment_time_ = first_assignment_time_.value_or(context_.environment.get_monotonic_time());
         // A handshake would delay the first ProgressNotice until the backup has repeated the passes.
         open_connections(context_.environment, assignment_.backups());
         load_assigned_plans();
@@ -73,10 +74,11 @@ class Worker final : public Role {
  private:
   struct SnapshotState {
     SnapshotState(Worker& worker, SnapshotId snapshot_id)
-        : queue{worker.pass_trigger_,
-                {worker.context_.environment, worker.context_.cluster, worker.standby_delay_, snapshot_id,
-                 [this](const Digest& plan_digest) { tasks.at(plan_digest).advance_task(); }},
-                worker.is_overloaded_} {}
+        : queue{
+              worker.pass_trigger_,
+              {worker.context_.environment, worker.context_.cluster, worker.standby_delay_, snapshot_id,
+               worker.last_own_duration_, [this](const Digest& plan_digest) { tasks.at(plan_digest).advance_task(); }},
+              worker.is_overloaded_} {}
 
     PassQueue queue;
     // The fields that all feeders share.
@@ -194,7 +196,12 @@ class Worker final : public Role {
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
     while (!snapshots_.empty() && snapshots_.begin()->first <= expired_snapshot_id_) {
-      is_overloaded_ = !snapshots_.extract(snapshots_.begin()).mapped().queue.waiting_tasks.empty();
+      const auto entry = snapshots_.extract(snapshots_.begin());
+      const PassQueue& queue = entry.mapped().queue;
+      is_overloaded_ = !queue.waiting_tasks.empty();
+      if (!entry.mapped().tasks.empty()) {
+        last_own_duration_ = queue.standby.get_own_duration();
+      }
     }
   }
 
@@ -208,7 +215,11 @@ class Worker final : public Role {
       is_loaded &= estimator && (!assignment_.is_primary().at(index) || estimators_.precompile_estimator(estimator));
       open_connections(context_.environment, plan.stores());
     }
-    has_loaded_plans_ |= is_loaded;
+    if (is_loaded && !std::exchange(has_loaded_plans_, true)) {
+      // Decoding and compiling take about twice as long as the passes.
+      const Duration time = context_.environment.get_monotonic_time();
+      last_own_duration_ = (time - first_assignment_time_.value_or(time)) / 3;
+    }
   }
 
   // Keeps the assigned plans in the cache, and frees the others between two snapshots.
@@ -282,6 +293,9 @@ class Worker final : public Role {
 
   WorkerContext context_;
   HedgeDelay standby_delay_{context_.cluster, kMinimumStandbyDelay};
+  // Of the last expired snapshot. Before the first, it is estimated from the warm-up.
+  Duration last_own_duration_{0};
+  std::optional<Duration> first_assignment_time_;
   Trigger pass_trigger_;
   Trigger plan_trigger_;
   EstimatorCache estimators_;

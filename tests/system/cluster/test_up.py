@@ -92,3 +92,13 @@ def test_more_workers_than_cores_become_ready(start_cluster):
     finally:
         os.sched_setaffinity(0, cpu_ids)
     assert cluster.is_ready()
+
+
+def test_estimation_yields_to_main_thread_but_keeps_a_share_of_a_busy_core(cluster):
+    pid = cluster.get_pids()["worker-0"]
+    main_niceness = os.getpriority(os.PRIO_PROCESS, pid)
+    niceness_counts = collections.Counter(
+        os.getpriority(os.PRIO_PROCESS, int(thread.name)) for thread in Path(f"/proc/{pid}/task").iterdir()
+    )
+    assert main_niceness == os.getpriority(os.PRIO_PROCESS, 0)
+    assert niceness_counts[min(main_niceness + 6, 19)] >= 8

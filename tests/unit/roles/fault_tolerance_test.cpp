@@ -67,6 +67,28 @@ TEST_F(FaultToleranceTest, HeartbeatsAndNoticesSurviveTheFailureOfAnyAreaNode) {
   }
 }
 
+TEST_F(FaultToleranceTest, BackupWithoutItsOwnSlicesWaitsForALivePrimary) {
+  start_cluster();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("worker") ? 60 : 1);
+  };
+  run_snapshot();
+  std::set<std::string> reporting_workers;
+  drop_messages([&](const std::string& sender, const auto&, const Envelope& message) {
+    for (const FactorReport& report : message.factor_batch().reports()) {
+      if (report.feeder_id() == ThreeFeederNetwork::get_line_id(2, 0)) {
+        reporting_workers.insert(sender);
+      }
+    }
+    return false;
+  });
+  const SnapshotId snapshot_id = begin_snapshot();
+  const std::string stream = ThreeFeederNetwork::get_stream_name(2);
+  send_frame("gateway-0", snapshot_id, stream, grid::encode_binary_frame(network.make_frame(stream, snapshot_id)));
+  simulation.run_for(Duration(150));
+  EXPECT_EQ(reporting_workers.size(), 1);
+}
+
 TEST_F(FaultToleranceTest, SlowDisksCauseNoHedgedCorrection) {
   start_cluster();
   simulation.get_fault_model().get_disk_duration = [](const auto&) { return Duration(60); };
