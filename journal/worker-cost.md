@@ -82,3 +82,66 @@ The largest feeder's two passes and the solve alone exceed 40 ms, so that goal n
 
 The fixed cost is wakeups. Each etcd request costs its three members 2.2 ms for a status, 2.6 for a read and 4.2 for a write, over 120 ms without any. Per snapshot, the supervisors send 36 and the coordinators 38.
 The nodes exchange about 870 heartbeats and clock probes. Halving their rate should save 80 ms, and one transaction for a coordinator's four polls 60. Neither is built: the first slows every recovery, and together they do not reach the goal.
+
+## A second round, for 0.5.0
+
+The goals were workers at 1.15 times the offline estimator, and stores at 20 ms per 40,000 buses. **Both are missed, and on one machine no gain in CPU time is shown.**
+All local figures are from four cores of a machine with a load of 15 to 70, with three workers, TLS, field conditions and a switch in every snapshot.
+
+### Profile at `9549eddd`
+
+80,000 buses, CPU ms per snapshot. A trace was on, which itself takes about 30 ms of the workers' main threads and 36 of the stores'.
+
+| Part | ms |
+|---|---|
+| The estimator, with the passes that backups repeated in a third of the snapshots | 759 |
+| Of that: new elimination orders; page faults | 23; 21 |
+| Decoding slices; coding shards; compiling | 12; 15; 9 |
+| Workers' main threads | 164 |
+| Of that: sending; freeing passes; returning pages; searching the plans for kept causes | 34; 9; 9; 5 |
+| Stores' main threads; their disk threads | 132; 76 |
+
+So three quarters are inside the estimator, which runs slower than offline because all cores run it at once, on cold caches. The offline estimator on one of the same cores took 196 to 286 ms per 40,000 buses, and workers took 425.
+A small message costs 0.1 to 0.25 ms, mostly for the wakeup, and no function has a tenth of it. A store's group commit costs about 1 ms, half of it in `fdatasync`.
+
+A worker's heap at its peak, in MB per 40,000 buses as a primary: passes 105, compiled feeders 69, elimination orders 51, plans 16, and the plans of a backup 16. All but the last are the estimator's structures.
+
+### Changes
+
+| Change | Own effect |
+|---|---|
+| Estimation runs 6 steps of niceness down on every host. It was 0 on loopback, where main threads waited 20 to 30 ms for a core, and [14 elsewhere](bugs/other-programs-starve-workers.md) | Two alternating pairs: a worker's first snapshot took 317 to 491 ms of CPU time against 553 to 942, and later ones 270. The longest wait was 550 and 526 ms against 702 and 1,021. The median did not change |
+| A worker keeps its warm-up passes until the first snapshot, which reuses their pages | Not shown alone: the repeated passes hid it. It was on in both sides of the row above |
+| jemalloc returns free pages after 30 s instead of 10 | One pair, a minute after the start: 2,420 faults per snapshot against 8,225. Workers' Pss 616 against 612 MB, and all processes' 1,669 against 1,616. After half a minute, the garbage of the start still added 8% |
+| The feeders of a group run in parallel while cores are idle (`fork_and_join`) | **Not measured**, because the cores were never idle. 8,000 buses in two groups had 99, 106 and 108 ms against 95, 98 and 115 |
+| A repeated pass computes only the feeders whose readings changed | By count, in `GroupPassesTest`. A group has about 20 feeders |
+| The standby delay ends at three quarters of the input cutoff, not at 380 ms | Every later pass had run on both twins, the speculative ones included |
+| A backup expects its own passes to take as long as in the last snapshot | An idle backup had overtaken a live primary after 20 ms |
+| A slow worker's corrections are hedged after four times the median, not twice, and at most 150 ms later than before | On 90 machines, about six workers per snapshot had repeated a pass for such a hedge. A live worker that cannot write is replaced that much later |
+| Shard copies go only to the area's gateways, and after the writes | 37 to 26 MB per snapshot at a million buses |
+| Kept causes are searched in sorted IDs | The 5 ms above, which delayed the first slice. It costs 1.3 MB per 40,000 buses |
+
+The first snapshots were slow mostly because **backups repeated them**: a cold pass costs two or three warm ones, and the hedge delays have not adapted yet.
+
+| 96,000 buses, runs 1, 2, 3 | `9549eddd` | With all but the backup's expectation |
+|---|---|---|
+| Workers' CPU ms | 1,012; 1,053; 1,003 | 1,017; 1,042; 1,055 |
+| Stores' CPU ms | 155; 170; 165 | 162; 174; 182 |
+| Workers' Pss, MB | 780; 778; 698 | 742; 790; 771 |
+| Median wait, ms | 503; 541; 549 | 555; 477; 540 |
+
+The machine's load was about 60 then, and silent main threads started hedges in both versions. The stores' rise may be real, because shards now linger 10 ms instead of 20.
+At a million buses on 90 one-core machines, the workers went from 11,401 to 8,524 ms, and the first snapshot from a skip to a hit at 946 ms. That is one run each, and includes the estimator's own gains.
+
+### Failed, or not built
+
+| Idea | Result |
+|---|---|
+| `lg_extent_max_active_fit:63`, so that slabs split the freed extents | 7,997 faults against 6,091. The decay was the cause, not fragmentation |
+| `SCHED_BATCH` and a slice of 10 ms for compute threads | No gain in one pair: 407 against 406 ms |
+| Input writes that linger 60 ms, for a third of the fsyncs | Overloaded stores then published nothing in `CapacityTest`. I did not find out why |
+| Assume a slow first snapshot in the standby | A stalled worker then cost that snapshot 511 ms. The warm-up's duration is used instead |
+| Backups that hold their plans encoded | Not built: about 7 MB per 40,000 buses, or 23 once calibrated |
+| Start a group's feeders as their streams arrive, from a learned map of streams | Not built. On one core a worker idles through the first half of the ingest, so I expect 30 to 60 ms there |
+| Concurrent fsyncs in a store | Not built: the last shards wait for one earlier fsync, about 3 ms |
+| Fewer etcd requests | Not tried. etcd still takes about 360 ms per snapshot |
