@@ -19,10 +19,10 @@ constexpr double kProbeMarginShare = 0.25;
 // the fraction grows only by kCautiousGrowth.
 constexpr int kRepeatedRecoveryMargin = 2;
 constexpr double kCautiousGrowth = 1.15;
-// The least growth of an idle area in a timely snapshot, and the greatest after its full load has failed. Its admitted
-// feeders may happen to be those of its faster workers.
-constexpr double kIdleAreaGrowth = 1.3;
-constexpr double kCautiousIdleAreaGrowth = 2;
+// The admitted feeders of an area may happen to be those of its faster workers. So it must have been idle in this many
+// consecutive snapshots, before it grows faster than the whole snapshot's work time permits.
+constexpr std::uint32_t kIdleCountLimit = 3;
+constexpr double kIdleGrowthLimit = 4;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
@@ -40,32 +40,30 @@ bool is_area_busy(const SnapshotLoad& load, const Cutoffs& cutoffs) {
   return get_area_duration(load) > cutoffs.commit / 2;
 }
 
-// Whether it is one of several, and has not used the half of the commit cutoff that it may take however slow the tree
-// is.
-bool is_area_idle(const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  return load.tree_duration > Duration(0) && !is_area_busy(load, cutoffs);
-}
+bool is_one_of_several(const SnapshotLoad& load) { return load.tree_duration > Duration(0); }
 
 bool would_full_load_fit(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  if (load.is_unfinished || (state.has_tried_recovery() && is_area_idle(load, cutoffs))) {
+  if (load.is_unfinished || (state.has_tried_recovery() && is_one_of_several(load))) {
     return false;
   }
-  const Duration limit = std::max(cutoffs.commit - load.tree_duration, cutoffs.commit / 2) /
-                         (state.has_tried_recovery() ? kRepeatedRecoveryMargin : 1);
+  const Duration limit = cutoffs.commit / (state.has_tried_recovery() ? kRepeatedRecoveryMargin : 1);
   return get_area_duration(load) / (1 - state.shed_fraction()) <= limit;
 }
 
-double compute_regular_growth(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
+// Sets next_state.idle_count. An area among several may take half of the commit cutoff, however slow the others are.
+double compute_regular_growth(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs,
+                              LoadShedding& next_state) {
   if (load.is_unfinished) {
     return 1;
   }
-  if (is_area_idle(load, cutoffs)) {
-    const double headroom = cutoffs.commit / 2.0 / std::max(get_area_duration(load), Duration(1));
-    const double growth = std::max(headroom, load.busy_duration <= cutoffs.commit * 5 / 6 ? kIdleAreaGrowth : 1);
-    return state.has_tried_recovery() ? std::min(growth, kCautiousIdleAreaGrowth) : growth;
+  const double growth = std::min(compute_growth(load.busy_duration, cutoffs),
+                                 state.has_tried_recovery() ? kCautiousGrowth : 1 / kMinimumAdmittedFraction);
+  if (!is_one_of_several(load) || is_area_busy(load, cutoffs)) {
+    return growth;
   }
-  const double growth = compute_growth(load.busy_duration, cutoffs);
-  return state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth;
+  const double headroom = cutoffs.commit / 2.0 / std::max(get_area_duration(load), Duration(1));
+  next_state.set_idle_count(headroom >= 2 ? state.idle_count() + 1 : 0);
+  return std::max(growth, next_state.idle_count() >= kIdleCountLimit ? std::min(headroom, kIdleGrowthLimit) : 1);
 }
 
 // Sets the probe's fields of `next_state`. Returns the factor of its next step, or 0 if no probe is running.
@@ -124,7 +122,8 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
     fraction = 1;
     next_state.set_has_tried_recovery(true);
   } else {
-    fraction *= std::max(compute_regular_growth(state, load, cutoffs), advance_probe(state, load, cutoffs, next_state));
+    fraction *= std::max(compute_regular_growth(state, load, cutoffs, next_state),
+                         advance_probe(state, load, cutoffs, next_state));
   }
   next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
   return next_state;

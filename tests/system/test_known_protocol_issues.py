@@ -7,7 +7,10 @@ import pytest
 REASONS = {
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
+    "OverloadedHostsOfOneAreaCostNoSnapshot": "a range whose hosts are alive is never left out",
+    "OverloadedWorkersOfOneAreaCostNoSnapshot": "an area waits for shards that keep arriving",
 }
+API_TESTS = {"OverloadedHostsOfOneAreaCostNoSnapshot", "OverloadedWorkersOfOneAreaCostNoSnapshot"}
 
 
 def run_disabled_test(executable, name):
@@ -28,7 +31,7 @@ def run_disabled_test(executable, name):
     ],
 )
 def test_known_issue(gridse_binary, name):
-    run_disabled_test(gridse_binary.with_name("roles_test"), name)
+    run_disabled_test(gridse_binary.with_name("api_test" if name in API_TESTS else "roles_test"), name)
 
 
 @pytest.mark.parametrize("seed", [78039957, 81006219])

@@ -50,6 +50,9 @@ void AreaLoads::update_shedding(const CommitRecord& previous, const SnapshotLoad
     states[state.area()] = state;
   }
   states.erase(states.lower_bound(area_count), states.end());
+  // Each area's own test of the full load would cost another snapshot.
+  const bool has_recovery_failed =
+      root_load.is_unfinished && std::ranges::any_of(previous.area_shedding(), &LoadShedding::has_tried_recovery);
   for (const auto& [area, state] : states) {
     SnapshotLoad area_load{.is_unfinished = true};
     bool is_ingest_counted = state.is_ingest_counted();
@@ -66,10 +69,12 @@ void AreaLoads::update_shedding(const CommitRecord& previous, const SnapshotLoad
     LoadShedding next_state = update_load_shedding(state, area_load, cutoffs);
     if (state.is_overloaded() && !next_state.is_overloaded() && state.unconfirmed_count() < kRememberedSnapshotCount) {
       next_state.set_is_overloaded(true);
+      next_state.set_has_tried_recovery(state.has_tried_recovery());
       next_state.set_unconfirmed_count(state.unconfirmed_count() + 1);
     }
     if (next_state.is_overloaded()) {
       next_state.set_area(area);
+      next_state.set_has_tried_recovery(next_state.has_tried_recovery() || has_recovery_failed);
       next_state.set_is_ingest_counted(is_ingest_counted);
       *record.add_area_shedding() = std::move(next_state);
     }

@@ -47,6 +47,17 @@ TEST(LoadSheddingTest, SlowTreeNeitherStartsNorProlongsShedding) {
   EXPECT_EQ(state.shed_fraction(), 0);
 }
 
+TEST(LoadSheddingTest, IdleAreaRecoversInFourSnapshotsAfterAFailedRecovery) {
+  LoadShedding state;
+  state.set_shed_fraction(15.0 / 16);
+  state.set_has_tried_recovery(true);
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_GT(state.shed_fraction(), count < 3 ? 0.9 : 0);
+    state = update_load_shedding(state, {.busy_duration = Duration(1300), .tree_duration = Duration(1200)}, {});
+  }
+  EXPECT_EQ(state.shed_fraction(), 0);
+}
+
 TEST(LoadSheddingTest, UnfinishedSnapshotWithoutEvidenceChangesNothing) {
   LoadShedding state;
   state.set_shed_fraction(0.75);
