@@ -16,6 +16,14 @@ constexpr int kPendingBarrierLimit = 3;
 // 16 MB.
 constexpr std::size_t kFirstRangeCount = 4;
 constexpr std::size_t kMaxRangeCount = 32;
+// After a record of a later format, all have their large updates in blobs. During a switching storm, each range waits
+// in etcd's queue, so with few records per range the archives would fall behind the appends.
+constexpr std::size_t kMaxSmallRecordRangeCount = 256;
+
+bool precedes_only_small_records(const KeyValue& pair) {
+  TopologyRecord record;
+  return record.ParseFromString(pair.value) && record.format_version() > 1;
+}
 
 template <typename Record>
 std::optional<LogEntry<Record>> decode_head(const std::vector<KeyValue>& range) {
@@ -145,7 +153,9 @@ void read_next_range(Environment& environment, const RecordQuery& query, std::si
       stored->next_archives.push_back(decode_record<ArchiveRecord>(archive.value));
       records.clear();
     }
-    std::size_t largest_size = kLogPageBytes / kMaxRangeCount;
+    const bool are_small =
+        query.keys.has_large_records && !records.empty() && precedes_only_small_records(records.back());
+    std::size_t largest_size = kLogPageBytes / (are_small ? kMaxSmallRecordRangeCount : kMaxRangeCount);
     for (auto record = records.begin(); record != records.end() && stored->byte_count < query.byte_limit; ++record) {
       largest_size = std::max(largest_size, record->value.size());
       stored->byte_count += record->value.size();

@@ -12,6 +12,7 @@ class StoredRecordsTest : public testing::Test {
   StoredRecordsTest() {
     simulation_.get_fault_model().get_transaction_delays = [this](const auto&, const Transaction& transaction) {
       const auto& entries = simulation_.get_key_value_store().get_entries();
+      ++transaction_count_;
       for (const Operation& operation : transaction.on_success) {
         const auto& range = std::get<RangeOperation>(operation);
         visited_key_count_ += std::distance(entries.lower_bound(range.key), entries.lower_bound(range.range_end));
@@ -26,7 +27,7 @@ class StoredRecordsTest : public testing::Test {
 
   void put_records(LogPosition first_position, LogPosition last_position) {
     for (LogPosition position = first_position; position <= last_position; ++position) {
-      put_value(kTopologyLog.get_record_key(position), "record");
+      put_value(kTopologyLog.get_record_key(position), encode_record(TopologyRecord()));
     }
   }
 
@@ -40,6 +41,7 @@ class StoredRecordsTest : public testing::Test {
 
   // etcd visits every key of a range, whatever its limit.
   std::ptrdiff_t visited_key_count_ = 0;
+  int transaction_count_ = 0;
 
  private:
   Simulation simulation_;
@@ -50,6 +52,7 @@ TEST_F(StoredRecordsTest, PageOfABacklogVisitsOnlyItsOwnKeys) {
   put_records(1, 20'000);
   EXPECT_EQ(read_records(1, 512).records.size(), 512);
   EXPECT_EQ(visited_key_count_, 512);
+  EXPECT_EQ(transaction_count_, 3);
 }
 
 TEST_F(StoredRecordsTest, ReadOfArchivedVersionsVisitsNoRecord) {
