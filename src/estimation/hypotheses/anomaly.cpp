@@ -33,10 +33,13 @@ class AnomalyLanes {
           return &anomaly.directions_[1];
         })}.transpose();
     const Real injection = gather_field([](const Anomaly& anomaly) { return &anomaly.injection_; }).first;
+    const bool has_injection =
+        std::ranges::any_of(anomalies_, [](const Anomaly* anomaly) { return anomaly->injection_ != 0; });
     const auto project = [&](const double* values) {
       Pair sum = rows * gather_field([&](const Anomaly& anomaly) {
                    return values + get_unknown(anomaly.node_, anomaly.quantity_);
                  });
+      if (!has_injection) return sum;
       sum.first += injection * gather_field([&](const Anomaly& anomaly) {
                                  return values + get_unknown(anomaly.node_, kBalanceMultiplier);
                                }).first;
@@ -47,16 +50,17 @@ class AnomalyLanes {
         return model.get_covariances(anomaly.node_, anomaly.quantity_, anomaly.quantity_ + column);
       });
     };
-    // Only an anomaly of a drop has an injection.
+    // Only a joint has an injection.
     const auto gather_balance = [&](Index row) {
       return gather_field(
           [&](const Anomaly& anomaly) { return model.get_covariances(anomaly.node_, row, kBalanceMultiplier); });
     };
-    const Real cross = (rows * gather_balance(kDropMultiplier)).first;
-    Projection projection{
-        rows.transform_covariance({gather_own(0), gather_own(1)})
-            .add_diagonal({injection * ((2 * cross) + (injection * gather_balance(kBalanceMultiplier).first)), Real{}}),
-        project(model.get_means().data())};
+    Projection projection{rows.transform_covariance({gather_own(0), gather_own(1)}), project(model.get_means().data())};
+    if (has_injection) {
+      const Real cross = (rows * gather_balance(kDropMultiplier)).first;
+      projection.covariance.left.first +=
+          injection * ((2 * cross) + (injection * gather_balance(kBalanceMultiplier).first));
+    }
     const double* factor = pivots.lower.data();
     for (std::size_t row = 0; const PivotColumns::Entry& pivot : pivots.entries) {
       Pair entry = project(pivot.column);
@@ -130,24 +134,6 @@ void visit_projections(const Fit& fit, std::size_t count, const Getter& get_anom
   });
 }
 
-// Returns the indices of the anomalies whose gain may exceed `min_gain`.
-template <typename Getter>
-UninitializedVector<Index> select_supported(const Fit& fit, std::size_t count, const Getter& get_anomaly,
-                                            double min_gain) {
-  UninitializedVector<Index> indices(count + 1);
-  Index* end = indices.data();
-  visit_projections(fit, count, get_anomaly,
-                    [&](const auto& lanes, const auto& projection, std::size_t first, std::size_t lane_count) {
-                      const auto gains = lanes.bound_gain(projection);
-                      for (std::size_t lane = 0; lane < lane_count; ++lane) {
-                        *end = first + lane;
-                        end += gains[lane] > min_gain ? 1 : 0;
-                      }
-                    });
-  indices.resize(end - indices.data());
-  return indices;
-}
-
 }  // namespace
 
 Hypothesis Anomaly::create_hypothesis() const {
@@ -210,13 +196,21 @@ ScratchBuffer<double> compute_gains(Fit& fit, std::span<const Hypothesis> candid
   return gains;
 }
 
-std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain) {
-  const auto indices =
-      select_supported(fit, anomalies.size(), [&](std::size_t index) { return &anomalies[index]; }, min_gain);
-  std::vector<Hypothesis> hypotheses;
-  hypotheses.reserve(indices.size());
-  for (const Index index : indices) hypotheses.push_back(anomalies[index].create_hypothesis());
-  return hypotheses;
+void screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain,
+                      std::vector<const Anomaly*>& supported) {
+  if (anomalies.empty()) return;
+  ScratchBuffer<const Anomaly*> selected(anomalies.size() + 1);
+  const Anomaly** end = selected.data();
+  visit_projections(
+      fit, anomalies.size(), [&](std::size_t index) { return &anomalies[index]; },
+      [&](const auto& lanes, const auto& projection, std::size_t first, std::size_t lane_count) {
+        const auto gains = lanes.bound_gain(projection);
+        for (std::size_t lane = 0; lane < lane_count; ++lane) {
+          *end = &anomalies[first + lane];
+          end += gains[lane] > min_gain ? 1 : 0;
+        }
+      });
+  supported.insert(supported.end(), selected.data(), end);
 }
 
 }  // namespace gridse::estimation

@@ -1,6 +1,6 @@
 #pragma once
 
-// A table has about three anomalies for each bus, and the readings support few. So they have a compact form, which is
+// A table has about two anomalies for each bus, and the readings support few. So they have a compact form, which is
 // screened without logarithms and allocations.
 
 #include "estimation/hypotheses/fit.h"
@@ -45,7 +45,8 @@ class Anomaly {
     Vector2 mean;
   };
 
-  // Returns at least Fit::compute_gain, and at most 0.04 more.
+  // Returns at least Fit::compute_gain, and at most kGainBoundExcess more.
+  static constexpr double kGainBoundExcess = 0.04;
   [[nodiscard]] double bound_gain(const Projection& projection) const;
 
  private:
@@ -77,7 +78,8 @@ std::vector<Anomaly::Projection> project_anomalies(const Fit& fit, std::span<con
 // Returns Fit::compute_gain of each of `candidates`, or -infinity for one that is known not to exceed `min_gain`.
 ScratchBuffer<double> compute_gains(Fit& fit, std::span<const Hypothesis> candidates, double min_gain);
 
-// Returns those of `anomalies` whose gain beside `fit` may exceed `min_gain`.
-std::vector<Hypothesis> screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain);
+// Appends those of `anomalies` whose gain beside `fit` may exceed `min_gain` to `supported`.
+void screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain,
+                      std::vector<const Anomaly*>& supported);
 
 }  // namespace gridse::estimation

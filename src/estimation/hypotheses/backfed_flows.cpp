@@ -16,11 +16,10 @@ std::vector<double> compute_backfeed_sigmas(const grid::ZonePlan& plan, const Ci
   if (!plan.couplings) return {};
   // By sensor ID: the magnitude and the index of each channel.
   std::map<Id, std::vector<std::pair<double, Index>>> flows;
-  for (const Row* next = problem.rows.data(); const RowSource& source : circuit.rows) {
-    const Row& row = *next++;
-    if (!row.is_flow() || row.is_neutral || source.branch == kNoIndex || source.sensor == kNoIndex ||
-        !row.is_delivered(0))
-      continue;
+  for (const Index index : circuit.get_row_indices(RowKind::kPower, RowKind::kCurrentMagnitude)) {
+    const RowSource& source = circuit.rows[index];
+    const Row& row = problem.rows[index];
+    if (row.is_neutral || source.branch == kNoIndex || source.sensor == kNoIndex || !row.is_delivered(0)) continue;
     flows[plan.sensors[source.sensor].id].emplace_back(
         compute_magnitude(to_complex(row.variance < kInfinity ? row.value : Vector2{})), source.sensor);
   }

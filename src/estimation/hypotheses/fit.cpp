@@ -266,40 +266,7 @@ double Fit::compute_gain(const Hypothesis& hypothesis) {
   return gain;
 }
 
-AugmentedMatrix Fit::predict_values(std::span<const Equation* const> equations) const {
-  const std::size_t count = equations.size();
-  AugmentedMatrix posterior(count, count);
-  for (std::size_t row = 0; row < count; ++row) {
-    for (std::size_t column = 0; column <= row; ++column)
-      posterior[row][column] = posterior[column][row] = compute_covariance(*equations[row], *equations[column]);
-    posterior[row][count] = project_values(equations[row]->direction, model_->get_means());
-  }
-  // The new columns of D L'.
-  AugmentedMatrix upper(pivots_.size(), count);
-  for (std::size_t row = 0; row < pivots_.size(); ++row) {
-    for (std::size_t column = 0; column < count; ++column)
-      upper[row][column] = compute_covariance(*pivots_[row].equation, *equations[column]);
-  }
-  run_vectorized([&]<std::size_t kLaneCount>() {
-    const double* lower = lower_.data();
-    for (std::size_t row = 0; row < pivots_.size(); ++row) {
-      for (std::size_t earlier = 0; earlier < row; ++earlier)
-        upper.subtract_row<kLaneCount>(upper[earlier], *lower++ * pivots_[earlier].inverse_diagonal, upper[row]);
-      upper[row][count] = -pivots_[row].residual;
-      for (std::size_t column = 0; column < count; ++column) {
-        posterior.subtract_row<kLaneCount>(upper[row], upper[row][column] * pivots_[row].inverse_diagonal,
-                                           posterior[column]);
-      }
-    }
-  });
-  return posterior;
-}
-
-AugmentedMatrix Fit::predict_values(const Hypothesis& probe) const {
-  boost::container::small_vector<const Equation*, kUsualPivotCount> equations;
-  for (const Equation& equation : probe.equations) equations.push_back(&equation);
-  return predict_values({equations.data(), equations.size()});
-}
+AugmentedMatrix Fit::predict_values(const Hypothesis& probe) const { return Forecast(*this, probe).take_posterior(); }
 
 boost::container::small_vector<double, kUsualPivotCount> Fit::compute_amplitudes() const {
   boost::container::small_vector<double, kUsualPivotCount> amplitudes(pivots_.size());
@@ -369,6 +336,70 @@ std::vector<Complex> Fit::compute_exports() const {
     }
   }
   return exports;
+}
+
+Forecast::Forecast(const Fit& fit, std::span<const Equation* const> equations)
+    : Forecast(fit, Equations(equations.begin(), equations.end())) {}
+
+Forecast::Forecast(const Fit& fit, const Hypothesis& probe)
+    : Forecast(fit, [&] {
+        Equations equations;
+        for (const Equation& equation : probe.equations) equations.push_back(&equation);
+        return equations;
+      }()) {}
+
+Forecast::Forecast(const Fit& fit, Equations equations)
+    : equations_(std::move(equations)),
+      pivot_count_(fit.pivots_.size()),
+      posterior_(equations_.size(), equations_.size()),
+      upper_(pivot_count_, equations_.size()) {
+  for (std::size_t row = 0; const Equation* const equation : equations_) {
+    for (std::size_t column = 0; column <= row; ++column)
+      posterior_[row][column] = posterior_[column][row] = fit.compute_covariance(*equation, *equations_[column]);
+    posterior_[row++][equations_.size()] = project_values(equation->direction, fit.model_->get_means());
+  }
+  add_pivots(fit, 0);
+}
+
+Forecast::Forecast(const Fit& fit, const Forecast& start)
+    : equations_(start.equations_),
+      pivot_count_(fit.pivots_.size()),
+      posterior_(start.posterior_),
+      upper_(pivot_count_, equations_.size()) {
+  std::copy(start.upper_[0], start.upper_[start.pivot_count_], upper_[0]);
+  add_pivots(fit, start.pivot_count_);
+}
+
+Forecast Forecast::extend_fit(const Fit& fit) const { return {fit, *this}; }
+
+void Forecast::add_pivots(const Fit& fit, std::size_t first_pivot) {
+  const std::size_t count = equations_.size();
+  const std::span pivots(fit.pivots_.data(), fit.pivots_.size());
+  for (std::size_t row = first_pivot; row < pivots.size(); ++row) {
+    for (std::size_t column = 0; column < count; ++column)
+      upper_[row][column] = fit.compute_covariance(*pivots[row].equation, *equations_[column]);
+  }
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    using Row = Panel<kLaneCount, AugmentedMatrix::kPanelSize>;
+    for (std::size_t first = 0; first < upper_.get_stride(); first += Row::kEntryCount) {
+      const double* lower = fit.lower_.data() + get_row_start(first_pivot);
+      for (std::size_t row = first_pivot; row < pivots.size(); ++row) {
+        Row entries = Row::load(upper_[row] + first);
+        for (std::size_t earlier = 0; earlier < row; ++earlier)
+          entries = entries - Row::load(upper_[earlier] + first) * (*lower++ * pivots[earlier].inverse_diagonal);
+        entries.store(upper_[row] + first);
+      }
+    }
+    for (std::size_t row = first_pivot; row < pivots.size(); ++row) upper_[row][count] = -pivots[row].residual;
+    for (std::size_t column = 0; column < count; ++column) {
+      for (std::size_t first = 0; first < upper_.get_stride(); first += Row::kEntryCount) {
+        Row entries = Row::load(posterior_[column] + first);
+        for (std::size_t row = first_pivot; row < pivots.size(); ++row)
+          entries = entries - Row::load(upper_[row] + first) * (upper_[row][column] * pivots[row].inverse_diagonal);
+        entries.store(posterior_[column] + first);
+      }
+    }
+  });
 }
 
 }  // namespace gridse::estimation

@@ -132,8 +132,7 @@ class Fit {
   [[nodiscard]] double compute_gain(const Hypothesis& hypothesis);
   // Returns the log likelihood ratio of adding each of `cuts`. Each equation must have a column for their nodes.
   [[nodiscard]] ScratchBuffer<double> compute_cut_gains(std::span<const Cut> cuts) const;
-  // Returns the posterior of g'x for `equations`: their covariance, with their means in the last column.
-  [[nodiscard]] AugmentedMatrix predict_values(std::span<const Equation* const> equations) const;
+  // Returns the posterior of a Forecast.
   [[nodiscard]] AugmentedMatrix predict_values(const Hypothesis& probe) const;
 
   [[nodiscard]] const TreeModel& get_model() const { return *model_; }
@@ -149,6 +148,8 @@ class Fit {
   [[nodiscard]] std::vector<Complex> compute_exports() const;
 
  private:
+  friend class Forecast;
+
   // One step of the LDL' factorization of the bordered system.
   struct Pivot {
     const Equation* equation;
@@ -170,6 +171,32 @@ class Fit {
   // The rows of L D, without the diagonal.
   boost::container::small_vector<double, kUsualPivotCount * kUsualPivotCount / 2> lower_;
   double log_evidence_ = 0;
+};
+
+// The posterior of g'x for some equations under a fit. That under a fit with further members only adds their pivots.
+class Forecast {
+ public:
+  // The equations must outlive it.
+  Forecast(const Fit& fit, std::span<const Equation* const> equations);
+  Forecast(const Fit& fit, const Hypothesis& probe);
+
+  // The first members of `fit` must be those of the fit of this forecast.
+  [[nodiscard]] Forecast extend_fit(const Fit& fit) const;
+
+  // Returns their covariance, with their means in the last column.
+  [[nodiscard]] AugmentedMatrix take_posterior() && { return std::move(posterior_); }
+
+ private:
+  using Equations = boost::container::small_vector<const Equation*, kUsualPivotCount>;
+
+  Forecast(const Fit& fit, const Forecast& start);
+  Forecast(const Fit& fit, Equations equations);
+  void add_pivots(const Fit& fit, std::size_t first_pivot);
+
+  Equations equations_;
+  std::size_t pivot_count_;
+  AugmentedMatrix posterior_;
+  AugmentedMatrix upper_;  // by pivot: the new columns of D L'
 };
 
 }  // namespace gridse::estimation

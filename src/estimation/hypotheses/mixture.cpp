@@ -136,8 +136,9 @@ class MixtureBuilder {
     return change.has_zero_reading && probability > kCoveredProbability && (change.is_ganged || !model_.is_per_phase());
   }
 
-  // Returns the probability of the reported topology.
-  double weigh_changes() {
+  // Leaves in `changes_` those that are not negligible, the most probable first. Returns the log of the sum of the odds
+  // of all topologies.
+  double rank_changes() {
     for (const TopologyChange& change : tie_changes_) changes_.push_back(&change);
     double largest_log_odds = 0;
     for (const TopologyChange* change : changes_) largest_log_odds = std::max(largest_log_odds, change->log_odds);
@@ -146,8 +147,14 @@ class MixtureBuilder {
     const double log_total = total == 1 ? largest_log_odds : largest_log_odds + compute_logarithm(total);
     const double negligible_log_odds = log_total + compute_logarithm(kNegligibleProbability);
     std::erase_if(changes_, [&](const TopologyChange* change) { return change->log_odds < negligible_log_odds; });
-    if (changes_.empty()) return compute_exponential(-log_total);
     std::ranges::stable_sort(changes_, std::greater(), &TopologyChange::log_odds);
+    return log_total;
+  }
+
+  // Returns the probability of the reported topology.
+  double weigh_changes() {
+    const double log_total = rank_changes();
+    if (changes_.empty()) return compute_exponential(-log_total);
     // Any unmetered loop may have opened. That alone must not widen the error bars of every flawless snapshot.
     const bool is_improbable = 1 - compute_exponential(-log_total) < kListedProbability;
     std::map<Id, double> branch_probabilities;

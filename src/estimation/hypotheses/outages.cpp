@@ -65,9 +65,11 @@ bool has_zero_reading(const SupplyReadings& supply) {
   return supply.log_ratio > kSupportingLogRatio || supply.has_zero_flow || supply.has_inner_zero_flow;
 }
 
+bool is_refuted(const SupplyReadings& supply) { return supply.log_ratio < -kSupportingLogRatio; }
+
 // Returns the prior odds that `node` loses its supply, or 0 if the readings of its subtree refute that.
 double compute_outage_odds(const TableNode& node, const SupplyReadings& supply, double upstream_odds) {
-  if (supply.log_ratio < -kSupportingLogRatio && !(upstream_odds > 0)) return 0;
+  if (is_refuted(supply) && !(upstream_odds > 0)) return 0;
   // The model makes a zero flow improbable even toward a tie, or without any load. Another reading must show those.
   if ((supply.tie_count > 0 || !supply.has_load) && supply.log_ratio < kSupportingLogRatio && upstream_odds == 0)
     return 0;
@@ -82,49 +84,67 @@ Cut create_cut(Index index, const TableNode& node, double sigma) {
 }
 
 // A free injection cancels the flow into a subtree without supply, and each flow inside that reads zero or a backfeed.
-Outages list_outages(const FeederModel& model, const HypothesisTable& table, const BorderSupplies& readings) {
-  // A cut inside another needs its columns.
-  constexpr std::size_t kInnerEquationLimit = 8;
-  constexpr int kSolvedCutLimit = 8;
-  int solved_count = 0;
-  Outages outages{.has_zero_reading = std::vector<bool>(table.nodes.size())};
-  std::map<Index, Member> inner_cuts;
-  // Gives the parent of `index` the cuts of its subtree, `cuts`, with one more if its own flow reads zero or little.
-  const auto pass_inner_cut = [&](Index index, const Member& cuts) {
-    const TableNode& node = table.nodes[index];
-    const SupplyReadings& supply = readings.supplies[index];
-    if (inner_cuts.contains(node.parent)) return;
+// By node: the cuts of the flows in its subtree that read zero or little. A cut inside another needs its columns.
+class InnerCuts {
+ public:
+  explicit InnerCuts(const HypothesisTable& table) : table_(table) {}
+
+  // Returns null if there is none.
+  [[nodiscard]] Member find_cuts(Index node) const {
+    const auto entry = cuts_.find(node);
+    return entry == cuts_.end() ? nullptr : entry->second;
+  }
+
+  // Gives the parent of the node `index` the cuts of that node, with one more if its own flow reads zero or little.
+  void pass_to_parent(Index index) {
+    constexpr std::size_t kEquationLimit = 8;
+    constexpr int kSolvedCutLimit = 8;
+    const TableNode& node = table_.nodes[index];
+    const SupplyReadings& supply = table_.supplies[index];
+    if (cuts_.contains(node.parent)) return;
+    const Member cuts = find_cuts(index);
     if (!supply.has_zero_flow && supply.backfeed_sigma == 0) {
-      if (cuts) inner_cuts.emplace(node.parent, cuts);
-    } else if ((!cuts || cuts->equations.size() < kInnerEquationLimit) && ++solved_count <= kSolvedCutLimit) {
-      Hypothesis extended = cuts ? *cuts : Hypothesis();
-      create_cut(index, node, supply.has_zero_flow ? kPowerFloor * node.capacity : supply.backfeed_sigma)
-          .append_equations(extended);
-      inner_cuts.emplace(node.parent, solve_columns(table.model, std::move(extended)));
+      if (cuts) cuts_.emplace(node.parent, cuts);
+      return;
     }
-  };
+    Hypothesis extended = cuts ? *cuts : Hypothesis();
+    if (extended.equations.size() >= kEquationLimit || ++solved_count_ > kSolvedCutLimit) return;
+    create_cut(index, node, supply.has_zero_flow ? kPowerFloor * node.capacity : supply.backfeed_sigma)
+        .append_equations(extended);
+    cuts_.emplace(node.parent, solve_columns(table_.model, std::move(extended)));
+  }
+
+ private:
+  const HypothesisTable& table_;
+  std::map<Index, Member> cuts_;
+  int solved_count_ = 0;
+};
+
+// `inner_cuts` may be null. A root has no flow to cut.
+Change create_outage(Index index, const TableNode& node, double log_weight, const Member& inner_cuts) {
+  Change outage{create_cut(index, node, kPowerFloor * node.capacity), log_weight};
+  // The feeder beyond a border names its branch.
+  if (node.parent != kNoIndex && node.is_owned) outage.branch_id = node.branch_id;
+  if (!inner_cuts && node.parent != kNoIndex) return outage;
+  Hypothesis equations = inner_cuts ? *inner_cuts : Hypothesis();
+  if (node.parent != kNoIndex) outage.cut.append_equations(equations);
+  outage.equations = std::make_shared<const Hypothesis>(std::move(equations));
+  return outage;
+}
+
+Outages list_outages(const FeederModel& model, const HypothesisTable& table, const BorderSupplies& readings) {
+  Outages outages{.has_zero_reading = std::vector<bool>(table.nodes.size())};
+  InnerCuts inner_cuts(table);
   for (auto index = static_cast<Index>(model.tree.vertices.size()); index-- > 0;) {
     const TableNode& node = table.nodes[index];
     const SupplyReadings& supply = readings.supplies[index];
     const double upstream_odds = node.parent == kNoIndex ? readings.get_upstream_odds(index) : 0;
     const double odds = compute_outage_odds(node, supply, upstream_odds);
     if (odds == 0 || !node.is_energized) continue;
-    const auto inner = inner_cuts.find(index);
-    const Member cuts = inner == inner_cuts.end() ? nullptr : inner->second;
-    Change outage{create_cut(index, node, kPowerFloor * node.capacity),
-                  compute_logarithm(odds) + supply.log_ratio + supply.flow_log_ratio};
-    if (cuts || node.parent == kNoIndex) {
-      Hypothesis equations = cuts ? *cuts : Hypothesis();
-      if (node.parent != kNoIndex) outage.cut.append_equations(equations);
-      outage.equations = std::make_shared<const Hypothesis>(std::move(equations));
-    }
-    if (node.parent != kNoIndex) {
-      pass_inner_cut(index, cuts);
-      // The feeder beyond a border names its branch.
-      if (node.is_owned) outage.branch_id = node.branch_id;
-    }
-    outages.changes.push_back(std::move(outage));
+    outages.changes.push_back(create_outage(
+        index, node, compute_logarithm(odds) + supply.log_ratio + supply.flow_log_ratio, inner_cuts.find_cuts(index)));
     outages.has_zero_reading[index] = has_zero_reading(supply) || upstream_odds > 0;
+    if (node.parent != kNoIndex) inner_cuts.pass_to_parent(index);
   }
   return outages;
 }
@@ -138,7 +158,9 @@ std::map<Index, double> score_border_outages(const FeederModel& model, const Hyp
   for (const FeederBorder& border : model.borders) {
     borders.emplace_back(&border, BorderEvidence()).second.sides[1 - border.own_end].is_dependent = true;
     for (Index node = border.own_vertex; node != kNoIndex; node = table.nodes[node].parent) {
-      if (has_zero_reading(table.supplies[node])) nodes.insert(node);
+      // No neighbor has reported an outage yet.
+      const SupplyReadings& supply = table.supplies[node];
+      if (has_zero_reading(supply) && !is_refuted(supply)) nodes.insert(node);
     }
   }
   if (nodes.empty()) return {};

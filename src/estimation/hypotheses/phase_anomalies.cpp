@@ -1,7 +1,5 @@
 #include "estimation/hypotheses/phase_anomalies.h"
 
-#include <deque>
-
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -17,11 +15,11 @@ using Parts = boost::container::small_vector<const Anomaly*, 3>;
 
 class PhaseScreen {
  public:
-  explicit PhaseScreen(const HypothesisTable& table) : table_(table) {}
+  explicit PhaseScreen(const HypothesisTable& table) : table_(table) { moves_.reserve(3 * table.phase_moves.size()); }
 
   // The anomalies of the wires of one branch follow each other.
-  void add_ganged_anomalies() {
-    std::vector<std::pair<double, Parts>> sizes;  // ascending
+  void add_ganged_anomalies(std::span<const Anomaly> anomalies) {
+    boost::container::small_vector<std::pair<double, Parts>, 8> sizes;  // ascending
     Id branch_id = 0;
     const auto add_sizes = [&] {
       for (const auto& [mean, parts] : sizes) {
@@ -29,7 +27,7 @@ class PhaseScreen {
       }
       sizes.clear();
     };
-    for (const Anomaly& anomaly : table_.anomalies) {
+    for (const Anomaly& anomaly : anomalies) {
       if (anomaly.get_quantity() != kDropMultiplier) continue;
       const TableNode& node = table_.nodes[anomaly.get_node()];
       if (std::exchange(branch_id, node.branch_id) != node.branch_id) add_sizes();
@@ -107,7 +105,7 @@ class PhaseScreen {
   }
 
   const HypothesisTable& table_;
-  std::deque<Anomaly> moves_;
+  ScratchVector<Anomaly> moves_;  // three for each move
   // Of all candidates.
   std::vector<const Anomaly*> parts_;
   std::vector<std::size_t> part_counts_;
@@ -115,9 +113,11 @@ class PhaseScreen {
 
 }  // namespace
 
-std::vector<Hypothesis> screen_phase_anomalies(const HypothesisTable& table, const Fit& fit, double min_gain) {
+std::vector<Hypothesis> screen_phase_anomalies(const HypothesisTable& table, std::span<const Anomaly> joints,
+                                               const Fit& fit, double min_gain) {
   PhaseScreen screen(table);
-  screen.add_ganged_anomalies();
+  screen.add_ganged_anomalies(table.anomalies);
+  screen.add_ganged_anomalies(joints);
   screen.add_moved_laterals(fit.compute_potentials());
   return screen.screen_candidates(fit, min_gain);
 }

@@ -7,7 +7,8 @@
 
 namespace gridse::estimation {
 
-// Returns those whose gain beside `fit` is about `min_gain` or more.
-std::vector<Hypothesis> screen_phase_anomalies(const HypothesisTable& table, const Fit& fit, double min_gain);
+// Returns those whose gain beside `fit` is about `min_gain` or more. `joints` is the result of list_supported_joints.
+std::vector<Hypothesis> screen_phase_anomalies(const HypothesisTable& table, std::span<const Anomaly> joints,
+                                               const Fit& fit, double min_gain);
 
 }  // namespace gridse::estimation

@@ -39,16 +39,43 @@ Explanation remove_anomaly(Explanation explanation, std::size_t index) {
   return explanation;
 }
 
+// Returns the log evidence with each of `candidates`, or -infinity if it is excluded or its gain is at most `min_gain`.
+ScratchBuffer<double> score_candidates(const Explanation& explanation, Fit& fit, std::span<const Hypothesis> candidates,
+                                       double min_gain) {
+  ScratchBuffer<double> scores = compute_gains(fit, candidates, min_gain);
+  for (const Hypothesis* candidate = candidates.data(); double& score : scores) {
+    score = score > min_gain && !is_excluded(explanation, *candidate) ? fit.get_log_evidence() + score : -kInfinity;
+    ++candidate;
+  }
+  return scores;
+}
+
+std::vector<ScoredCandidate> list_ranking(FittedExplanation&& rest, std::span<const Hypothesis> candidates,
+                                          std::span<const double> scores) {
+  const ScratchBuffer<Index> indices = rank_scores(scores, -kInfinity);
+  if (indices.empty()) return {};
+  const auto shared_rest = std::make_shared<const FittedExplanation>(std::move(rest));
+  std::vector<ScoredCandidate> ranking;
+  ranking.reserve(indices.size());
+  for (const Index index : indices) ranking.push_back({&candidates[index], scores[index], shared_rest});
+  return ranking;
+}
+
 std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates, Explanation& explanation) {
   std::vector<Competition> competitions;
   bool has_changed = true;
   for (int round = 0; round < kRoundLimit && std::exchange(has_changed, false); ++round) {
     std::vector<ScoredCandidate> additions;
     for (Fit fit = explanation.create_fit(); explanation.anomalies.size() < kAnomalyLimit;) {
-      additions = rank_candidates({explanation, fit}, candidates, kAdditionLogOdds);
-      if (additions.empty() || additions[0].log_evidence < fit.get_log_evidence()) break;
-      fit.add_member(explanation.anomalies.emplace_back(
-          solve_columns(fit.get_model(), *std::exchange(additions, {})[0].candidate)));
+      ScratchBuffer<double> scores = score_candidates(explanation, fit, candidates, kAdditionLogOdds);
+      const auto best = std::ranges::max_element(scores);
+      if (best == scores.end() || *best == -kInfinity) break;
+      if (*best < fit.get_log_evidence()) {
+        additions = list_ranking({explanation, std::move(fit)}, candidates, scores);
+        break;
+      }
+      fit.add_member(
+          explanation.anomalies.emplace_back(solve_columns(fit.get_model(), candidates[best - scores.begin()])));
     }
     const std::size_t count = explanation.anomalies.size();
     double log_evidence = refine_anomalies({}, explanation);
@@ -130,19 +157,8 @@ Fit ScoredCandidate::create_fit() const {
 
 std::vector<ScoredCandidate> rank_candidates(FittedExplanation rest, std::span<const Hypothesis> candidates,
                                              double min_gain) {
-  ScratchBuffer<double> scores = compute_gains(rest.fit, candidates, min_gain);
-  for (const Hypothesis* candidate = candidates.data(); double& score : scores) {
-    const bool is_ranked = score > min_gain && !is_excluded(rest.explanation, *candidate);
-    score = is_ranked ? rest.fit.get_log_evidence() + score : -kInfinity;
-    ++candidate;
-  }
-  const ScratchBuffer<Index> indices = rank_scores(scores, -kInfinity);
-  if (indices.empty()) return {};
-  const auto shared_rest = std::make_shared<const FittedExplanation>(std::move(rest));
-  std::vector<ScoredCandidate> ranking;
-  ranking.reserve(indices.size());
-  for (const Index index : indices) ranking.push_back({&candidates[index], scores[index], shared_rest});
-  return ranking;
+  const ScratchBuffer<double> scores = score_candidates(rest.explanation, rest.fit, candidates, min_gain);
+  return list_ranking(std::move(rest), candidates, scores);
 }
 
 double refine_anomalies(std::span<const Member> pool, Explanation& explanation) {
@@ -175,19 +191,14 @@ double refine_anomalies(std::span<const Member> pool, Explanation& explanation) 
   }
 }
 
-Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels,
-                             Explanation start) {
-  Fit fit = start.create_fit();
-  Selection selection{.candidates = screen_anomalies(fit, anomalies, kAdditionLogOdds), .explanation = start};
-  std::ranges::copy_if(levels, std::back_inserter(selection.candidates),
-                       [&](const Hypothesis& level) { return fit.compute_gain(level) > kAdditionLogOdds; });
+void select_explanation(Selection& selection) {
+  Explanation start = selection.explanation;
   selection.competitions = select_anomalies(selection.candidates, selection.explanation);
   std::erase_if(start.anomalies,
                 [&](const Member& member) { return std::ranges::count(selection.explanation.anomalies, member) > 0; });
   selection.explanation = merge_competitors(std::move(selection.explanation), selection.competitions);
   selection.pool = selection.explanation.anomalies;
   std::ranges::move(start.anomalies, std::back_inserter(selection.pool));
-  return selection;
 }
 
 Hypothesis Change::create_hypothesis() const {
@@ -231,7 +242,10 @@ std::vector<ScoredChange> score_changes(std::span<const Member> pool, const Fitt
         scores[index] = std::max(scores[index], evidence[index]);
       }
       const auto best = std::ranges::max_element(evidence);
-      if (*best == -kInfinity || pool.empty()) break;
+      // The two starts are all subsets of a pool with one anomaly.
+      const bool has_all_subsets =
+          pool.empty() || (pool.size() == 1 && std::ranges::equal(pool, explanation.anomalies));
+      if (*best == -kInfinity || has_all_subsets) break;
       const Hypothesis hypothesis = changes[best - evidence.begin()].create_hypothesis();
       current.add_fixed(borrow_member(hypothesis));
       refine_anomalies(pool, current);

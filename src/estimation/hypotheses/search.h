@@ -41,7 +41,8 @@ struct Competition {
 
 // The anomalies of the reported topology.
 struct Selection {
-  std::vector<Hypothesis> candidates;  // those that the readings support, which `competitions` refer to
+  ScratchVector<Anomaly> joints;         // the compact forms of some candidates
+  ScratchVector<Hypothesis> candidates;  // those that the readings support, which `competitions` refer to
   // One for each anomaly, and then that of the additions.
   std::vector<Competition> competitions;
   // Each anomaly has the evidence of its competitors too.
@@ -50,8 +51,9 @@ struct Selection {
   std::vector<Member> pool;
 };
 
-// Adds, removes and replaces the anomalies of `start` while that raises the evidence. `levels` are further candidates.
-Selection select_explanation(std::span<const Anomaly> anomalies, std::span<const Hypothesis> levels, Explanation start);
+// Adds, removes and replaces the anomalies of `selection.explanation` while that raises the evidence, and sets the
+// competitions and the pool.
+void select_explanation(Selection& selection);
 
 // Removes anomalies, and adds those of `pool`, while that raises the evidence. Returns the log evidence.
 double refine_anomalies(std::span<const Member> pool, Explanation& explanation);

@@ -2,18 +2,19 @@
 
 namespace gridse::estimation {
 SubsetScorer::SubsetScorer(const Fit& fit, std::span<const Member> members)
-    : members_(members), log_evidence_(fit.get_log_evidence()), first_rows_{0} {
+    : members_(members), log_evidence_(fit.get_log_evidence()), first_rows_{0}, selected_log_evidence_(log_evidence_) {
   boost::container::small_vector<const Equation*, 2 * kUsualPivotCount> equations;
   for (const Member& member : members) {
     for (const Equation& equation : member->equations) equations.push_back(&equation);
     first_rows_.push_back(equations.size());
   }
-  system_ = fit.predict_values({equations.data(), equations.size()});
+  system_ = Forecast(fit, std::span(equations.data(), equations.size())).take_posterior();
   for (std::size_t row = 0; const Equation* const equation : equations) {
     system_[row][row] += equation->curvature;
     system_[row][equations.size()] = equation->target - system_.get_last_entry(row);
     ++row;
   }
+  exchanged_ = system_;
 }
 
 template <std::size_t kLaneCount>
@@ -32,18 +33,23 @@ void SubsetScorer::exchange_pivot(std::size_t pivot) {
 }
 
 double SubsetScorer::select_members(std::vector<Index>& indices) {
-  exchanged_ = system_;
-  double log_evidence = log_evidence_;
-  std::erase_if(indices, [&](Index member) {
+  // An exchange back would leave rounding errors, so only additions continue the last selection.
+  if (std::ranges::mismatch(selected_, indices).in1 != selected_.end()) {
+    exchanged_ = system_;
+    selected_.clear();
+    selected_log_evidence_ = log_evidence_;
+  }
+  for (const Index member : std::span(indices).subspan(selected_.size())) {
     const double gain = compute_gain(member, /*is_selected=*/false);
-    if (gain == -kInfinity) return true;
-    log_evidence += gain;
+    if (gain == -kInfinity) continue;
+    selected_.push_back(member);
+    selected_log_evidence_ += gain;
     run_vectorized([&]<std::size_t kLaneCount>() {
       for (Index row = first_rows_[member]; row < first_rows_[member + 1]; ++row) exchange_pivot<kLaneCount>(row);
     });
-    return false;
-  });
-  return log_evidence;
+  }
+  indices.assign(selected_.begin(), selected_.end());
+  return selected_log_evidence_;
 }
 
 // The exchange is its own inverse, so a removal has the formula of an addition.

@@ -28,6 +28,8 @@ class SubsetScorer {
   AugmentedMatrix system_;
   // `system_` after a Gauss-Jordan exchange of each selected equation. That block is then the negative inverse.
   AugmentedMatrix exchanged_;
+  boost::container::small_vector<Index, kUsualPivotCount> selected_;  // in the order of their exchanges
+  double selected_log_evidence_;
 };
 
 }  // namespace gridse::estimation

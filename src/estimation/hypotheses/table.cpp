@@ -1,6 +1,7 @@
 #include "estimation/hypotheses/table.h"
 
 #include "estimation/error_model/constants.h"
+#include "estimation/hypotheses/joints.h"
 #include "estimation/hypotheses/phase_anomalies.h"
 #include "estimation/hypotheses/priors.h"
 
@@ -16,10 +17,21 @@ const TableTie* find_tie(const TableLayout& layout, const TieFinding& finding) {
 
 Selection HypothesisTable::explain_readings(std::vector<Member> observations) const {
   Explanation start{std::make_shared<const Fit>(model, fixed), std::move(observations)};
-  if (!is_per_phase) return select_explanation(anomalies, level_changes, std::move(start));
-  std::vector<Hypothesis> candidates = screen_phase_anomalies(*this, start.create_fit(), kAdditionLogOdds);
-  candidates.insert(candidates.end(), level_changes.begin(), level_changes.end());
-  return select_explanation(anomalies, candidates, std::move(start));
+  Fit fit = start.create_fit();
+  Selection selection{.joints = list_supported_joints(*this, fit, kAdditionLogOdds), .explanation = std::move(start)};
+  std::vector<const Anomaly*> supported;
+  screen_anomalies(fit, anomalies, kAdditionLogOdds, supported);
+  screen_anomalies(fit, selection.joints, kAdditionLogOdds, supported);
+  std::vector<Hypothesis> others;
+  if (is_per_phase) others = screen_phase_anomalies(*this, selection.joints, fit, kAdditionLogOdds);
+  selection.candidates.reserve(supported.size() + others.size() + level_changes.size());
+  for (const Anomaly* const anomaly : supported) selection.candidates.push_back(anomaly->create_hypothesis());
+  for (const std::vector<Hypothesis>* hypotheses : {&std::as_const(others), &level_changes}) {
+    std::ranges::copy_if(*hypotheses, std::back_inserter(selection.candidates),
+                         [&](const Hypothesis& hypothesis) { return fit.compute_gain(hypothesis) > kAdditionLogOdds; });
+  }
+  select_explanation(selection);
+  return selection;
 }
 
 std::vector<Index> HypothesisTable::list_path(const TableTie& tie) const {

@@ -1,6 +1,5 @@
 #include "estimation/hypotheses/table_builder.h"
 
-#include <map>
 #include <numbers>
 
 #include "estimation/error_model/constants.h"
@@ -17,13 +16,6 @@ namespace {
 using grid::ApplianceKind;
 using grid::Tolerance;
 
-// The drops in pu for which a joint has hypotheses. Their resistances are a geometric series of multiples of the line's
-// impedance.
-constexpr double kSmallestJointDrop = 0.002;
-constexpr double kLargeJointDrop = 0.06;
-constexpr double kSmallestJoint = 5;
-constexpr double kUsualJoint = 20;
-constexpr double kLargestJoint = 2000;
 // The linearization is no more exact than this share of a drop.
 constexpr double kSmallestImpedanceTolerance = 0.02;
 
@@ -44,21 +36,25 @@ double get_fault_odds(const Row& row) { return limit_odds(row.prior_odds); }
 
 // The measured apparent power of a load's leg between two conductors, relative to its specified power.
 struct LegLoading {
+  Id load_id = 0;
   Index appliance = 0;
   std::array<Index, 2> buses{};
   double value = 0;
   double variance = 0;
 };
 
-// Returns by load ID the measured legs between two conductors.
-std::map<Id, std::vector<LegLoading>> collect_leg_loadings(const grid::ZonePlan& plan, const Circuit& circuit,
-                                                           const Problem& problem,
-                                                           std::span<const grid::Reading> readings) {
-  std::map<Id, std::vector<LegLoading>> loads;
-  for (const Row* next = problem.rows.data(); const RowSource& source : circuit.rows) {
-    const Row& row = *next++;
-    if (row.kind != RowKind::kInjection || source.appliance_kind != ApplianceKind::kLoad ||
-        !source.has_specified_power || source.sensor == kNoIndex || source.is_faulty || !row.is_delivered(0) ||
+// Returns the measured legs between two conductors, ascending by load ID and then by value.
+ScratchVector<LegLoading> collect_leg_loadings(const grid::ZonePlan& plan, const Circuit& circuit,
+                                               const Problem& problem, std::span<const grid::Reading> readings) {
+  ScratchVector<LegLoading> legs;
+  legs.reserve(circuit.appliance_count);
+  for (const Index index : circuit.get_row_indices(RowKind::kInjection)) {
+    const RowSource& source = circuit.rows[index];
+    const Row& row = problem.rows[index];
+    // Only a terminal can be between conductors.
+    if (source.appliance_kind != ApplianceKind::kLoad ||
+        circuit.terms[source.first_term].variable == circuit.bus_variables[source.bus] || !source.has_specified_power ||
+        source.sensor == kNoIndex || source.is_faulty || !row.is_delivered(0) ||
         readings[source.sensor].origin != grid::Origin::kMeasured)
       continue;
     const grid::PlanTerms& voltage = plan.couplings->legs[source.appliance].voltage;
@@ -67,13 +63,14 @@ std::map<Id, std::vector<LegLoading>> collect_leg_loadings(const grid::ZonePlan&
     const double specified =
         compute_magnitude(to_complex(is_delivered ? to_vector(source.specified_power) : Vector2{}));
     if (specified == 0) continue;
-    loads[source.appliance_id].push_back(
-        {source.appliance,
-         {voltage[0].index, voltage[1].index},
-         compute_magnitude(to_complex(is_delivered ? row.value : Vector2{})) / specified,
-         sum_entries(is_delivered ? row.variance : Vector2{}) / square(specified)});
+    legs.push_back({source.appliance_id,
+                    source.appliance,
+                    {voltage[0].index, voltage[1].index},
+                    compute_magnitude(to_complex(is_delivered ? row.value : Vector2{})) / specified,
+                    sum_entries(is_delivered ? row.variance : Vector2{}) / square(specified)});
   }
-  return loads;
+  std::ranges::sort(legs, {}, [](const LegLoading& leg) { return std::tuple(leg.load_id, leg.value, leg.appliance); });
+  return legs;
 }
 
 // Returns the bus that two legs of a delta load share if their loadings fit its backfeed, and else kNoIndex. Those legs
@@ -121,7 +118,11 @@ class TableBuilder {
     states_.reserve(nodes_.size());
     blocks_.reserve(nodes_.size());
     factors_[kLosses].resize(nodes_.size());
-    anomalies_.reserve((2 * nodes_.size()) + (2 * model.first_sensors.back()));
+    std::size_t anomaly_count = model.first_sensors.back();
+    for (const Circuit& circuit : model.circuits)
+      anomaly_count += (2 * circuit.appliance_count) + (3 * circuit.tap_rows.size()) + circuit.shunt_rows.size() +
+                       circuit.get_row_indices(RowKind::kPower, RowKind::kCurrentMagnitude).size();
+    anomalies_.reserve(anomaly_count);
   }
 
   HypothesisTable build_table(std::span<const grid::Reading> readings) && {
@@ -261,11 +262,14 @@ class TableBuilder {
   void add_backfed_loads(Index zone, std::span<const grid::Reading> readings) {
     backfed_legs_.clear();
     if (!model_.is_per_phase()) return;
-    for (auto& [id, legs] :
-         collect_leg_loadings(model_.plan->zones[zone], model_.circuits[zone], *problems_[zone], readings)) {
+    const ScratchVector<LegLoading> loadings =
+        collect_leg_loadings(model_.plan->zones[zone], model_.circuits[zone], *problems_[zone], readings);
+    for (auto next = loadings.begin(); next != loadings.end();) {
+      const auto first = next;
+      while (next != loadings.end() && next->load_id == first->load_id) ++next;
+      const std::span legs(first, next);
       if (legs.size() != grid::kPhaseCount) continue;
-      std::ranges::stable_sort(legs, {}, &LegLoading::value);
-      const Index bus = find_backfed_bus(std::span(legs).first<grid::kPhaseCount>());
+      const Index bus = find_backfed_bus(legs.first<grid::kPhaseCount>());
       if (bus == kNoIndex) continue;
       supplies_[model_.tree.bus_vertices[zone][bus]].log_ratio -= log_fault_odds_;
       supplies_[model_.tree.bus_vertices[zone][bus]].has_load = true;
@@ -282,18 +286,15 @@ class TableBuilder {
       add_injection(model_.tree.bus_vertices[zone][bus++], offset,
                     Vector2{} + compute_squared_magnitude(kCouplingShare * offset));
     run_vectorized<4>([&]<std::size_t>() {
-      for (const Row* row = problem.rows.data(); const RowSource& source : model_.circuits[zone].rows)
-        add_row(zone, source, *row++, readings);
+      const Circuit& circuit = model_.circuits[zone];
+      for (const Index row : circuit.get_row_indices(RowKind::kVoltage, RowKind::kInjection))
+        add_row(zone, circuit.rows[row], problem.rows[row], readings);
+      for (const Index row : circuit.tap_rows) add_taps(zone, circuit.rows[row], problem.rows[row]);
     });
   }
 
   void add_row(Index zone, const RowSource& source, const Row& row, std::span<const grid::Reading> readings) {
     if (source.is_neutral) return;
-    if (source.kind == RowKind::kDrop) {
-      if (source.branch != kNoIndex && is_first_drop(model_, zone, source))
-        add_branch_anomalies(layout_->branch_nodes[zone][source.branch], source, row);
-      return;
-    }
     const Index node = model_.tree.bus_vertices[zone][source.bus];
     const Id sensor_id = source.sensor == kNoIndex ? 0 : model_.plan->zones[zone].sensors[source.sensor].id;
     const bool is_reading = source.sensor != kNoIndex && (row.is_delivered(0) || row.is_delivered(1)) &&
@@ -314,11 +315,11 @@ class TableBuilder {
   }
 
   void add_drop_offsets(Index zone) {
-    for (const Row* next = problems_[zone]->rows.data(); const RowSource& source : model_.circuits[zone].rows) {
-      const Row& row = *next++;
-      if (row.kind == RowKind::kDrop && source.branch != kNoIndex && row.coupling_count > 0 && !row.is_neutral &&
+    for (const Index row : model_.circuits[zone].get_row_indices(RowKind::kDrop)) {
+      const RowSource& source = model_.circuits[zone].rows[row];
+      if (source.branch != kNoIndex && source.coupling_count > 0 && !source.is_neutral &&
           is_first_drop(model_, zone, source))
-        add_drop_offset(zone, source, row);
+        add_drop_offset(zone, source, problems_[zone]->rows[row]);
     }
   }
 
@@ -548,29 +549,17 @@ class TableBuilder {
     }
   }
 
-  void add_branch_anomalies(Index index, const RowSource& source, const Row& row) {
+  void add_taps(Index zone, const RowSource& source, const Row& row) {
+    if (source.is_neutral || !is_first_drop(model_, zone, source)) return;
+    const Index index = layout_->branch_nodes[zone][source.branch];
     const TableNode& node = nodes_[index];
-    const NodeState& state = states_[index];
-    if (source.tap_step != 0) {
-      const double rise = (node.is_at_to_end ? -1 : 1) * state.squared_magnitude * source.tap_step;
-      const auto add_tap = [&](double share, double mean, double sigma) {
-        add_anomaly(CauseKind::kTapPosition, node.branch_id, index, kDropMultiplier, share * get_fault_odds(row), 1)
-            .add_error(rise, mean, square(sigma));
-      };
-      for (const double sign : {-1, 1}) add_tap(0.3, sign, 0.1);
-      add_tap(0.4, 0, std::max(row.tap_range / std::abs(double{source.tap_step}) / 2, 2.0));
-    }
-    if (!node.can_have_joint) return;
-    const double size = compute_magnitude(state.impedance);
-    const Complex rise = size * std::conj(state.export_power);
-    const double drop = compute_magnitude(rise);
-    for (double mean = kSmallestJoint; mean <= kUsualJoint || (mean * drop < kLargeJointDrop && mean < kLargestJoint);
-         mean *= kUsualJoint / kSmallestJoint) {
-      if (mean * drop < kSmallestJointDrop) continue;
-      add_anomaly(CauseKind::kBadJoint, node.branch_id, index, kDropMultiplier, kJointOdds / 2, size)
-          .add_error(rise, mean, square(mean / 2))
-          .set_injection(-compute_squared_magnitude(rise) / size);
-    }
+    const double rise = (node.is_at_to_end ? -1 : 1) * states_[index].squared_magnitude * source.tap_step;
+    const auto add_tap = [&](double share, double mean, double sigma) {
+      add_anomaly(CauseKind::kTapPosition, node.branch_id, index, kDropMultiplier, share * get_fault_odds(row), 1)
+          .add_error(rise, mean, square(sigma));
+    };
+    for (const double sign : {-1, 1}) add_tap(0.3, sign, 0.1);
+    add_tap(0.4, 0, std::max(row.tap_range / std::abs(double{source.tap_step}) / 2, 2.0));
   }
 
   const FeederModel& model_;

@@ -25,7 +25,6 @@ void set_branch(const grid::PlanBranch& branch, Complex ratio, TableNode& node) 
   node.phase_shift = node.is_transformer ? static_cast<float>(compute_angle(ratio)) : 0;
   node.is_calibrated = branch.correction.has_value();
   node.has_tap_changer = branch.tap_step != 0;
-  node.can_have_joint = branch.kind == grid::BranchKind::kLine;
 }
 
 class LayoutBuilder {
@@ -48,6 +47,7 @@ class LayoutBuilder {
       }
     }
     nodes_.shrink_to_fit();
+    layout_.line_nodes.shrink_to_fit();
     layout_.variables.shrink_to_fit();
   }
 
@@ -142,10 +142,10 @@ class LayoutBuilder {
     for (const RowSource& source : model_.circuits[zone].rows) {
       if (source.is_neutral) continue;
       if (source.kind == RowKind::kInjection) nodes_[model_.tree.bus_vertices[zone][source.bus]].has_balance = true;
-      if (source.kind == RowKind::kDrop && source.branch != kNoIndex && is_first_drop(model_, zone, source)) {
-        nodes_[layout_.branch_nodes[zone][source.branch]].is_between_phases =
-            source.coupling_count > source.mutual_count && source.is_transformer;
-      }
+      if (source.kind != RowKind::kDrop || source.branch == kNoIndex || !is_first_drop(model_, zone, source)) continue;
+      const Index node = layout_.branch_nodes[zone][source.branch];
+      nodes_[node].is_between_phases = source.coupling_count > source.mutual_count && source.is_transformer;
+      if (nodes_[node].branch->kind == grid::BranchKind::kLine) layout_.line_nodes.push_back(node);
     }
   }
 

@@ -33,7 +33,6 @@ struct TableNode {
   bool is_calibrated : 1 = false;
   bool is_at_to_end : 1 = false;
   bool has_tap_changer : 1 = false;
-  bool can_have_joint : 1 = false;
 };
 
 // An open branch between energized buses, or a closed one that ends a loop or leads to another feeder.
@@ -60,6 +59,7 @@ struct TableLayout {
   std::vector<NodeVariables> variables;          // by node
   std::vector<std::vector<Index>> branch_nodes;  // by zone and branch
   std::vector<TableTie> ties;
+  std::vector<Index> line_nodes;          // those of the wires of one line follow each other
   std::vector<Index> unknown_flow_nodes;  // both ends of each loop beyond the limit
 };
 

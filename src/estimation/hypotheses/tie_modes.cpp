@@ -50,14 +50,15 @@ bool has_joint_on_path(const HypothesisTable& table, const TableTie& tie, const 
   });
 }
 
+std::vector<Index> list_path_with_root(const HypothesisTable& table, const TableTie& tie) {
+  std::vector<Index> path = table.list_path(tie);
+  path.push_back(table.nodes[tie.leaf].root);
+  return path;
+}
+
 class ModeFinder {
  public:
-  ModeFinder(const TieContext& context, const TableTie& tie)
-      : context_(context), table_(context.table), tie_(tie), path_(table_.list_path(tie)) {
-    // Only a shunt makes the modes of a tie differ outside these nodes.
-    path_.push_back(table_.nodes[tie.leaf].root);
-    probe_ = solve_columns(table_.model, create_port_probe(table_, tie), path_);
-  }
+  ModeFinder(const TieContext& context, const TableTie& tie) : context_(context), table_(context.table), tie_(tie) {}
 
   std::vector<TieMode> find_modes() && {
     const TableNode& leaf = table_.nodes[tie_.leaf];
@@ -78,10 +79,11 @@ class ModeFinder {
     refine_anomalies(pool, explanation);
     const FittedExplanation changed{std::move(explanation)};
     const FittedExplanation& loaded = is_closed ? context_.reported : changed;
-    add_mode(TieState::kIdle, (is_closed ? changed : context_.reported).fit);
-    add_mode(TieState::kLoaded, loaded.fit);
+    add_mode(TieState::kIdle, fixed_forecast_, (is_closed ? changed : context_.reported).fit);
+    const Forecast forecast = fixed_forecast_.extend_fit(loaded.fit);
+    add_mode(TieState::kLoaded, forecast, loaded.fit);
     const std::span<const Index> branches = std::span(path_).first(path_.size() - 1);
-    if (is_closed) add_anomaly_modes(loaded, branches);
+    if (is_closed) add_anomaly_modes(loaded, forecast, branches);
     std::vector<Change> openings;
     openings.reserve(branches.size());
     for (const Index node : branches.subspan(1)) {
@@ -90,14 +92,16 @@ class ModeFinder {
       openings.push_back(table_.create_opening(node, 0));
     }
     const std::vector<ScoredChange> ranking = score_changes(pool, loaded, openings, origin_ - kModeLogRatio);
-    for (const ScoredChange& score : select_modes(std::span(ranking), kOpeningModeLimit))
-      add_mode(TieState::kSupplied, score.create_fit(), *score.change->branch_id);
-    return std::move(modes_);
+    for (const ScoredChange& score : select_modes(std::span(ranking), kOpeningModeLimit)) {
+      add_mode(TieState::kSupplied, score.rest.get() == &loaded ? forecast : fixed_forecast_, score.create_fit(),
+               *score.change->branch_id);
+    }
+    return {modes_.begin(), modes_.end()};
   }
 
  private:
   // The free power of a closed tie hides these anomalies, and only the other side can reveal them.
-  void add_anomaly_modes(const FittedExplanation& loaded, std::span<const Index> path) {
+  void add_anomaly_modes(const FittedExplanation& loaded, const Forecast& forecast, std::span<const Index> path) {
     std::vector<Hypothesis> candidates = table_.level_changes;
     candidates.reserve(candidates.size() + context_.hidden_anomalies.size());
     for (const Anomaly* const anomaly : context_.hidden_anomalies) {
@@ -111,7 +115,7 @@ class ModeFinder {
       fit.add_member(candidate.cause && candidate.cause->kind == CauseKind::kShuntStatus
                          ? solve_columns(table_.model, candidate)
                          : borrow_member(candidate));
-      add_mode(TieState::kLoaded, fit);
+      add_mode(TieState::kLoaded, forecast, fit);
     }
   }
 
@@ -125,8 +129,9 @@ class ModeFinder {
     return ranking.first(count);
   }
 
-  void add_mode(TieState state, const Fit& fit, Id open_branch_id = 0) {
-    AugmentedMatrix port = fit.predict_values(*probe_);
+  // `start` is under the first members of `fit`.
+  void add_mode(TieState state, const Forecast& start, const Fit& fit, Id open_branch_id = 0) {
+    AugmentedMatrix port = start.extend_fit(fit).take_posterior();
     // The amplitude of a factor is its prior variance times the value of its direction, plus an independent error.
     constexpr double kVariance = square(kLoadLevelSigma);
     for (double& entry : std::span(port[kLoadLevel], kPortVariableCount + 1)) entry *= kVariance;
@@ -144,10 +149,12 @@ class ModeFinder {
   const TieContext& context_;
   const HypothesisTable& table_;
   const TableTie& tie_;
-  std::vector<Index> path_;  // with the root
-  Member probe_;
+  // Only a shunt makes the modes of a tie differ outside these nodes.
+  std::vector<Index> path_ = list_path_with_root(table_, tie_);
+  Member probe_ = solve_columns(table_.model, create_port_probe(table_, tie_), path_);
+  Forecast fixed_forecast_{*context_.reported.explanation.fixed, *probe_};
   double origin_ = context_.reported.fit.get_log_evidence();
-  std::vector<TieMode> modes_;
+  boost::container::small_vector<TieMode, 2 + kAnomalyModeLimit + kOpeningModeLimit> modes_;
 };
 
 }  // namespace

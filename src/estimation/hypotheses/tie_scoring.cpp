@@ -33,21 +33,29 @@ double compute_log_density(double residual, double variance) {
   return -((square(residual) / variance) + compute_logarithm(2 * std::numbers::pi * variance)) / 2;
 }
 
-// The variables of two modes.
-class PairPosterior {
+// The variables of one mode, or of two.
+template <std::size_t kSize>
+class PortPosterior {
  public:
-  PairPosterior(const TieMode& first, const TieMode& second)
-      : log_evidence_(double{first.log_evidence} + second.log_evidence) {
+  explicit PortPosterior(const TieMode& mode) : log_evidence_(mode.log_evidence) {
     // This share covers the rounding of a covariance.
     constexpr double kRoundingShare = 1e-5;
-    for (std::size_t start = 0; const TieMode* mode : {&first, &second}) {
-      const float* entry = mode->port.covariance.data();
-      for (std::size_t row = start; row < start + kPortVariableCount; ++row) {
-        means_[row] = mode->port.mean[row - start];
-        for (std::size_t column = start; column <= row; ++column)
-          covariance_[row][column] = covariance_[column][row] = *entry++;
-        covariance_[row][row] = std::abs(covariance_[row][row]) * (1 + kRoundingShare);
-      }
+    const float* entry = mode.port.covariance.data();
+    for (std::size_t row = 0; row < kPortVariableCount; ++row) {
+      means_[row] = mode.port.mean[row];
+      for (std::size_t column = 0; column <= row; ++column)
+        covariance_[row][column] = covariance_[column][row] = *entry++;
+      covariance_[row][row] = std::abs(covariance_[row][row]) * (1 + kRoundingShare);
+    }
+  }
+
+  // The two are independent.
+  PortPosterior(const PortPosterior<kPortVariableCount>& first, const PortPosterior<kPortVariableCount>& second)
+      : log_evidence_(first.log_evidence_ + second.log_evidence_), chi_square_(first.chi_square_ + second.chi_square_) {
+    for (std::size_t start = 0; const auto* part : {&first, &second}) {
+      std::ranges::copy(part->means_, &means_[start]);
+      for (std::size_t row = start; const auto& entries : part->covariance_)
+        std::ranges::copy(entries, &covariance_[row++][start]);
       start += kPortVariableCount;
     }
   }
@@ -107,13 +115,17 @@ class PairPosterior {
   }
 
  private:
-  static constexpr std::size_t kSize = 2 * kPortVariableCount;
+  template <std::size_t>
+  friend class PortPosterior;
 
   double log_evidence_;
   double chi_square_ = 0;
   std::array<double, kSize> means_{};
   std::array<std::array<double, kSize>, kSize> covariance_{};
 };
+
+using ModePosterior = PortPosterior<kPortVariableCount>;
+using PairPosterior = PortPosterior<2 * kPortVariableCount>;
 
 // A side with the estimate of its head.
 struct ResolvedSide {
@@ -192,7 +204,7 @@ class TieScorer {
     std::ranges::stable_sort(finding.outcomes, std::greater(), &TieOutcome::log_odds);
     finding.outcomes.resize(std::min(finding.outcomes.size(), kOutcomeLimit));
     if (!side.is_closed) return finding;
-    finding.other_side = describe_other_side(observe_heads(*reported_modes_[0], *reported_modes_[1]), end);
+    finding.other_side = describe_other_side(create_pair(*reported_modes_[0], *reported_modes_[1]), end);
     finding.is_consistent = reported_->get_chi_square() < kConsistentChiSquare &&
                             (finding.outcomes.empty() || finding.outcomes[0].log_odds < 0) &&
                             reported_modes_[end] == &*std::ranges::find(side.modes, TieState::kLoaded, &TieMode::state);
@@ -207,6 +219,15 @@ class TieScorer {
   };
 
   void score_modes() {
+    for (std::size_t end = 0; end < 2; ++end) {
+      const ResolvedSide& side = *sides_[end];
+      posteriors_[end].reserve(side.side->modes.size());
+      for (const TieMode& mode : side.side->modes) {
+        ModePosterior& posterior = posteriors_[end].emplace_back(mode);
+        if (side.has_head)
+          posterior.add_robust_observation({{kHeadPotential, 1}}, side.potential, side.magnitude_variance);
+      }
+    }
     for (const TieMode& from : sides_[0]->side->modes) {
       for (const TieMode& to : sides_[1]->side->modes) add_mode_pair(from, to);
     }
@@ -239,20 +260,13 @@ class TieScorer {
     if (pair.get_log_evidence() > best.get_log_evidence()) best = pair;
   }
 
-  [[nodiscard]] PairPosterior observe_heads(const TieMode& from, const TieMode& to) const {
-    PairPosterior pair(from, to);
-    for (std::size_t end = 0; end < 2; ++end) {
-      const ResolvedSide& side = *sides_[end];
-      if (!side.has_head) continue;
-      pair.add_robust_observation({{(end * kPortVariableCount) + kHeadPotential, 1}}, side.potential,
-                                  side.magnitude_variance);
-    }
-    return pair;
+  [[nodiscard]] PairPosterior create_pair(const TieMode& from, const TieMode& to) const {
+    return {posteriors_[0][&from - sides_[0]->side->modes.data()], posteriors_[1][&to - sides_[1]->side->modes.data()]};
   }
 
   [[nodiscard]] PairPosterior join_modes(const TieMode& from, const TieMode& to) const {
     constexpr std::size_t kTo = kPortVariableCount;
-    PairPosterior pair = observe_heads(from, to);
+    PairPosterior pair = create_pair(from, to);
     pair.add_robust_observation({{kLoadLevel, 1}, {kTo + kLoadLevel, -1}}, 0, square(kLevelDifferenceSigma),
                                 kLoadLevelOdds, 4 * kLoadLevelSigma);
     if (from.state == TieState::kIdle) return pair;
@@ -318,6 +332,7 @@ class TieScorer {
   }
 
   std::array<const ResolvedSide*, 2> sides_;
+  std::array<std::vector<ModePosterior>, 2> posteriors_;  // by end and mode, with the estimate of the head
   bool has_one_head_;
   double angle_difference_;  // of the to side's head, minus that of the from side's
   double angle_variance_;

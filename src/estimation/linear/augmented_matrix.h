@@ -8,6 +8,8 @@ namespace gridse::estimation {
 // A matrix with one further column, in scratch memory. Its rows are padded to whole panels, and start as 0.
 class AugmentedMatrix {
  public:
+  static constexpr std::size_t kPanelSize = 8;
+
   AugmentedMatrix() = default;
   // `column_count` excludes the further one.
   AugmentedMatrix(std::size_t row_count, std::size_t column_count)
@@ -27,8 +29,6 @@ class AugmentedMatrix {
   }
 
  private:
-  static constexpr std::size_t kPanelSize = 8;
-
   std::size_t column_count_ = 0;
   std::size_t stride_ = 0;
   ScratchVector<double> entries_;

@@ -42,40 +42,63 @@ void count_appliances(const grid::ZonePlan& plan, std::span<const Index> bus_ver
   }
 }
 
-// A stopped section has a zero flow or two other zeros, and no voltage or meter that is not zero.
-bool may_have_stopped_section(const FeederModel& model, std::span<const grid::Reading> readings) {
-  // The vertex of each zero, twice for a flow.
-  std::vector<Index> zero_vertices;
+// False for nearly all readings that are not zero. Unlike is_zero_reading, it has no branch on the kind of the sensor.
+bool may_be_zero(const grid::PlanSensor& sensor, const grid::Reading& reading) {
+  const double value = reading.value[0];
+  const double margin = square(value) - (square(kNonzeroSigmaCount + 1) * reading.variance[0]);
+  const std::array margins{margin, value - kNonzeroVoltage};
+  return !(margins[static_cast<std::size_t>(sensor.kind == grid::SensorKind::kVoltage)] > 0);
+}
+
+// Returns the vertex of each zero, twice for a flow.
+std::vector<Index> list_zero_vertices(const FeederModel& model, std::span<const grid::Reading> readings) {
+  std::vector<Index> vertices;
   const grid::Reading* reading = readings.data();
   for (Index zone = 0; const grid::ZonePlan& plan : model.plan->zones) {
     for (const grid::PlanSensor& sensor : plan.sensors) {
-      if (reading->is_measured() && is_zero_reading(sensor, *reading))
-        zero_vertices.insert(zero_vertices.end(), is_flow(sensor) ? 2 : 1,
-                             find_sensor_vertex(model.tree, zone, plan, sensor));
+      if (may_be_zero(sensor, *reading) && reading->is_measured() && is_zero_reading(sensor, *reading))
+        vertices.insert(vertices.end(), is_flow(sensor) ? 2 : 1, find_sensor_vertex(model.tree, zone, plan, sensor));
       ++reading;
     }
     ++zone;
   }
-  if (zero_vertices.size() < 2) return false;
-  std::vector<std::uint8_t> has_supply(model.tree.vertices.size());
+  std::erase(vertices, kNoIndex);
+  return vertices;
+}
+
+// Sets `has_supply` at and above each voltmeter, or each meter of a load or generator, whose reading is clearly not
+// zero.
+void mark_supply(const FeederModel& model, std::span<const grid::Reading> readings, RowKind kind,
+                 std::span<std::uint8_t> has_supply) {
   for (Index zone = 0; const Circuit& circuit : model.circuits) {
     const auto zone_readings = model.select_readings(readings, zone);
-    for (const Index index : circuit.get_row_indices(RowKind::kVoltage, RowKind::kInjection)) {
+    for (const Index index : circuit.get_row_indices(kind)) {
       const RowSource& row = circuit.rows[index];
-      if (row.sensor == kNoIndex || row.is_faulty || (row.kind != RowKind::kVoltage && !row.is_load_or_generator()))
+      if (row.sensor == kNoIndex || row.is_faulty || (kind != RowKind::kVoltage && !row.is_load_or_generator()))
         continue;
-      if (zone_readings[row.sensor].is_measured() &&
-          !is_zero_reading(model.plan->zones[zone].sensors[row.sensor], zone_readings[row.sensor]))
+      const grid::Reading& reading = zone_readings[row.sensor];
+      if (reading.is_measured() && !may_be_zero(model.plan->zones[zone].sensors[row.sensor], reading))
         has_supply[model.tree.bus_vertices[zone][row.bus]] = 1;
     }
     ++zone;
   }
   for (std::size_t vertex = has_supply.size(); vertex-- > 0;) {
-    if (const Index parent = model.tree.vertices[vertex].parent; parent != kNoIndex)
+    if (const Index parent = model.table_layout->nodes[vertex].parent; parent != kNoIndex)
       has_supply[parent] |= has_supply[vertex];
   }
-  return std::ranges::count_if(zero_vertices,
-                               [&](Index vertex) { return vertex != kNoIndex && has_supply[vertex] == 0; }) > 1;
+}
+
+// A stopped section has a zero flow or two other zeros, and no voltage or meter that is not zero.
+bool may_have_stopped_section(const FeederModel& model, std::span<const grid::Reading> readings) {
+  std::vector<Index> vertices = list_zero_vertices(model, readings);
+  std::vector<std::uint8_t> has_supply;
+  for (const RowKind kind : {RowKind::kVoltage, RowKind::kInjection}) {
+    if (vertices.size() < 2) break;
+    has_supply.resize(model.tree.vertices.size());
+    mark_supply(model, readings, kind, has_supply);
+    std::erase_if(vertices, [&](Index vertex) { return has_supply[vertex] != 0; });
+  }
+  return vertices.size() > 1;
 }
 
 }  // namespace

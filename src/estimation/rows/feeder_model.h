@@ -84,10 +84,12 @@ struct FeederModel {
 
   // The arrays that the table of hypotheses and the reports add to those.
   void queue_elements() const {
-    prefetch_arrays(Prefetch::kQueued, table_layout->nodes, table_layout->variables);
+    prefetch_arrays(Prefetch::kQueued, table_layout->nodes, table_layout->variables, table_layout->line_nodes);
     for (std::size_t zone = 0; const Circuit& circuit : circuits) {
       prefetch_arrays(Prefetch::kQueued, table_layout->branch_nodes[zone], circuit.bus_variables,
                       circuit.branch_variables, circuit.tap_rows);
+      if (circuit.has_branch_corrections || is_per_phase())
+        prefetch_arrays(Prefetch::kQueued, plan->zones[zone].branches);
       ++zone;
     }
   }
