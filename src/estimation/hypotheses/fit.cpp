@@ -17,25 +17,6 @@ void add_direction(const Direction& direction, double amplitude, auto& values) {
   for (const auto& [unknown, coefficient] : direction) values[unknown] += amplitude * coefficient;
 }
 
-Column allocate_column(const TreeModel& model, Column::Extent extent) {
-  Column column{extent};
-  column.values.reserve((kUnknownsPerNode * model.get_node_count()) + kUsualSumCount);
-  column.values.resize(kUnknownsPerNode * model.get_node_count());
-  return column;
-}
-
-// Replaces the right sides in `columns` by the solutions. `has_values` is as in TreeModel::solve_system.
-void solve_whole_columns(const TreeModel& model, std::span<Column* const> columns, std::span<std::uint8_t> has_values) {
-  boost::container::small_vector<double*, 8> values;
-  for (Column* const column : columns) values.push_back(column->values.data());
-  model.solve_system({values.data(), values.size()}, has_values);
-  for (Column* const column : columns) {
-    column->potentials.resize(model.get_node_count());
-    for (const double* value = column->values.data(); double& potential : column->potentials)
-      potential = *std::exchange(value, value + kUnknownsPerNode);
-  }
-}
-
 constexpr std::size_t get_row_start(std::size_t row) { return row * (row - 1) / 2; }
 
 }  // namespace
@@ -43,6 +24,11 @@ constexpr std::size_t get_row_start(std::size_t row) { return row * (row - 1) / 
 Hypothesis& Hypothesis::add_error(Direction direction, double mean, double variance) {
   equations.push_back({std::move(direction), -1 / variance, -mean / variance});
   log_weight -= (compute_logarithm(variance) + (square(mean) / variance)) / 2;
+  return *this;
+}
+
+Hypothesis& Hypothesis::add_common_error(const TreeModel& model, std::size_t index, double variance) {
+  add_error({{model.get_sum_unknown(index), 1}}, 0, variance).equations.back().column = model.get_sum_column(index);
   return *this;
 }
 
@@ -65,55 +51,34 @@ void Cut::append_equations(Hypothesis& hypothesis) const {
   }
 }
 
-Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
+void solve_columns(const TreeModel& model, std::span<Equation* const> equations, std::span<const Index> path) {
   boost::container::small_vector<Column*, 8> columns;
+  boost::container::small_vector<double*, 8> values;
   ScratchBuffer<std::uint8_t> has_values(path.empty() ? model.get_node_count() : 0, 0);
-  for (Equation& equation : hypothesis.equations) {
-    if (equation.column) continue;
-    auto column = std::make_shared<Column>(allocate_column(model, path.empty() ? Column::kNodes : Column::kPath));
+  for (Equation* const equation : equations) {
+    if (equation->column) continue;
+    auto column = std::make_shared<Column>(path.empty() ? Column::kNodes : Column::kPath, model.get_node_count());
     if (path.empty()) {
       std::ranges::fill(column->values, 0.0);
-      for (const Coefficient& coefficient : equation.direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
+      for (const Coefficient& coefficient : equation->direction) has_values[coefficient.unknown / kUnknownsPerNode] = 1;
     }
     for (const Index node : path) Panel<2, kUnknownsPerNode>().store(&column->values[get_unknown(node, kPotential)]);
-    add_direction(equation.direction, 1, column->values);
+    add_direction(equation->direction, 1, column->values);
     columns.push_back(column.get());
-    equation.column = std::move(column);
+    values.push_back(column->values.data());
+    equation->column = std::move(column);
   }
-  if (!path.empty()) {
-    boost::container::small_vector<double*, 8> values;
-    for (Column* const column : columns) values.push_back(column->values.data());
-    model.solve_path({values.data(), values.size()}, path);
-  } else if (!columns.empty()) {
-    solve_whole_columns(model, {columns.data(), columns.size()}, has_values);
-  }
-  return std::make_shared<const Hypothesis>(std::move(hypothesis));
+  if (columns.empty()) return;
+  if (!path.empty()) return model.solve_path({values.data(), values.size()}, path);
+  model.solve_system({values.data(), values.size()}, has_values);
+  for (Column* const column : columns) column->copy_potentials();
 }
 
-std::vector<Equation> add_sums(TreeModel& model, std::span<const BalanceWeights> directions) {
-  const auto project = [](const BalanceWeights& weights, const double* values) {
-    Vector2 sum{};
-    for (Index node = 0; const Vector2& weight : weights)
-      sum += weight * Panel<2, 2>::load(values + get_unknown(node++, kBalanceMultiplier)).lanes;
-    return sum_entries(sum);
-  };
-  std::vector<Equation> equations;
-  boost::container::small_vector<Column*, kUsualSumCount> columns;
-  for (const BalanceWeights& weights : directions) {
-    const auto column = std::make_shared<Column>(allocate_column(model, Column::kSums));
-    for (double* values = column->values.data(); const Vector2& weight : weights) {
-      Panel<2, kUnknownsPerNode>().store(values);
-      Panel<2, 2>{weight}.store(std::exchange(values, values + kUnknownsPerNode) + kBalanceMultiplier);
-    }
-    equations.push_back({{{model.add_sum(project(weights, model.get_means().data())), 1}}, 0, 0, column});
-    columns.push_back(column.get());
-  }
-  ScratchBuffer<std::uint8_t> has_values(model.get_node_count(), 1);
-  if (!columns.empty()) solve_whole_columns(model, {columns.data(), columns.size()}, has_values);
-  for (Column* const column : columns) {
-    for (const BalanceWeights& weights : directions) column->values.push_back(project(weights, column->values.data()));
-  }
-  return equations;
+Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path) {
+  boost::container::small_vector<Equation*, 8> equations;
+  for (Equation& equation : hypothesis.equations) equations.push_back(&equation);
+  solve_columns(model, std::span(equations.data(), equations.size()), path);
+  return std::make_shared<const Hypothesis>(std::move(hypothesis));
 }
 
 Fit::Fit(const TreeModel& model, std::span<const Member> members) : model_(&model) {

@@ -19,16 +19,6 @@ inline constexpr std::size_t kUsualPivotCount = 20;
 
 using Direction = boost::container::small_vector<Coefficient, 2>;
 
-// K^-1 g for a direction g.
-struct Column {
-  // Which entries are set: those of one path's nodes, those of all nodes, or those of the model's sums too.
-  enum Extent : std::uint8_t { kPath, kNodes, kSums };
-
-  Extent extent = kNodes;
-  ScratchBuffer<double> values;
-  ScratchBuffer<double> potentials;  // a copy of each node's first value, except for a path
-};
-
 // Borders the model's system by one unknown, the amplitude t, and the row g'x + curvature t = target.
 struct Equation {
   Direction direction;  // g
@@ -73,6 +63,8 @@ struct Hypothesis {
   Hypothesis& add_error(Direction direction, double mean, double variance);
   // The same with a flat prior of density 1, for amplitudes that are small against `range`.
   Hypothesis& add_free_term(Direction direction, double range);
+  // An extra term with a mean of 0, in the direction of the sum of `model` with `index`.
+  Hypothesis& add_common_error(const TreeModel& model, std::size_t index, double variance);
   Hypothesis& add_observation(Direction direction, double value, double variance);
 
   // Two hypotheses about one element exclude each other.
@@ -101,12 +93,8 @@ inline Member borrow_member(const Hypothesis& hypothesis) { return {Member(), &h
 // must each equation of its fits that has no larger column.
 Member solve_columns(const TreeModel& model, Hypothesis hypothesis, std::span<const Index> path = {});
 
-// By node: the weights of its balance multiplier in a long direction.
-using BalanceWeights = ScratchVector<Vector2>;
-
-// Adds a sum to `model` for each of `directions`. Returns equations with the short directions of those sums, and with
-// their columns.
-std::vector<Equation> add_sums(TreeModel& model, std::span<const BalanceWeights> directions);
+// The same for those of `equations` that have no column yet.
+void solve_columns(const TreeModel& model, std::span<Equation* const> equations, std::span<const Index> path);
 
 // The factorization of a fit, in the form that the screening of many small hypotheses reads.
 struct PivotColumns {

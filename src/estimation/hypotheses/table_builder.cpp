@@ -136,14 +136,22 @@ class TableBuilder {
     }
     visit_zones([&](Index zone) { add_rows(zone, model_.select_readings(readings, zone)); });
     sum_supply_readings(nodes_, supplies_);
+    std::vector<CommonFactor> factors;
+    std::vector<BalanceWeights> sums;
+    for (const CommonFactor factor : {kLoads, kGenerators, kReactivePowers, kLosses}) {
+      if (std::ranges::all_of(factors_[factor], [](Vector2 weight) { return to_complex(weight) == Complex(); }))
+        continue;
+      factors.push_back(factor);
+      sums.push_back(std::move(factors_[factor]));
+    }
     HypothesisTable table{.layout = layout_,
                           .states = std::move(states_),
-                          .model = TreeModel(std::move(blocks_)),
+                          .model = TreeModel(std::move(blocks_), sums),
                           .anomalies = std::move(anomalies_),
                           .supplies = std::move(supplies_),
                           .is_per_phase = model_.is_per_phase(),
                           .phase_moves = model_.phase_moves};
-    add_load_factors(table);
+    add_load_factors(factors, table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && nodes_[tie.leaf].is_closed)
         table.fixed.push_back(solve_columns(table.model, table.create_closure(tie, 1)));
@@ -235,7 +243,7 @@ class TableBuilder {
     const double second_order = squared_impedance * inverse_square;
     const Matrix2 impedance = Matrix2{Matrix2::Entries{1, angle_scale, 1, angle_scale} *
                                       Matrix2::create_conjugate_product(to_vector(state.impedance)).entries} -
-                              Matrix2::create_outer_product(Vector2{second_order, 0}, power);
+                              Matrix2::create_outer_product(Vector2{1, 0}, second_order * power);
     block.parent = node.parent;
     block.potential_gain = compute_squared_magnitude(state.ratio);
     block.export_gain = Matrix2::create_identity() -
@@ -522,23 +530,15 @@ class TableBuilder {
     }
   }
 
-  void add_load_factors(HypothesisTable& table) {
+  // The model of `table` has a sum for each of `factors`.
+  static void add_load_factors(std::span<const CommonFactor> factors, HypothesisTable& table) {
     // A zone may have been linearized at another voltage level, and all lines share their temperature.
     constexpr double kLossLevelSigma = 0.2;
     constexpr std::array kSigmas{kLoadLevelSigma, 0.5, 0.08, kLossLevelSigma};
-    std::vector<CommonFactor> factors;
-    std::vector<BalanceWeights> directions;
-    for (const CommonFactor factor : {kLoads, kGenerators, kReactivePowers, kLosses}) {
-      if (std::ranges::all_of(factors_[factor], [](Vector2 weight) { return to_complex(weight) == Complex(); }))
-        continue;
-      factors.push_back(factor);
-      directions.push_back(std::move(factors_[factor]));
-    }
-    const std::vector<Equation> sums = add_sums(table.model, directions);
     for (std::size_t index = 0; const CommonFactor factor : factors) {
       const auto create_factor = [&](double log_odds, double sigma) {
         Hypothesis hypothesis{.log_weight = log_odds};
-        hypothesis.add_error(sums[index].direction, 0, square(sigma)).equations[0].column = sums[index].column;
+        hypothesis.add_common_error(table.model, index, square(sigma));
         return hypothesis;
       };
       table.fixed.push_back(std::make_shared<const Hypothesis>(create_factor(0, kSigmas[factor])));

@@ -1,5 +1,7 @@
 #include "estimation/hypotheses/tie_modes.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
 
@@ -56,26 +58,38 @@ std::vector<Index> list_path_with_root(const HypothesisTable& table, const Table
   return path;
 }
 
+// Both have their columns on the path of a tie.
+struct PortEquations {
+  PortEquations(const HypothesisTable& table, const TableTie& tie, std::span<const Index> path)
+      : probe(create_port_probe(table, tie)) {
+    const TableNode& leaf = table.nodes[tie.leaf];
+    boost::container::static_vector<Equation*, kPortVariableCount + 2> equations;
+    for (Equation& equation : probe.equations) equations.push_back(&equation);
+    for (Index part = 0; part < 2 && !leaf.is_closed; ++part) {
+      change.add_free_term({{get_unknown(tie.leaf, kBalanceMultiplier, part), 1}}, kHighestLoading * leaf.capacity);
+    }
+    for (Equation& equation : change.equations) equations.push_back(&equation);
+    solve_columns(table.model, std::span(equations.data(), equations.size()), path);
+    for (Index part = 0; part < 2 && leaf.is_closed; ++part) {
+      const Equation& power = probe.equations[kPortActivePower + part];
+      change.add_observation(power.direction, 0, square(kPowerFloor * leaf.capacity)).equations.back().column =
+          power.column;
+    }
+  }
+
+  Hypothesis probe;
+  Hypothesis change;  // gives the tie its other state
+};
+
 class ModeFinder {
  public:
   ModeFinder(const TieContext& context, const TableTie& tie) : context_(context), table_(context.table), tie_(tie) {}
 
   std::vector<TieMode> find_modes() && {
-    const TableNode& leaf = table_.nodes[tie_.leaf];
-    const bool is_closed = leaf.is_closed;
-    Hypothesis change;
-    for (Index component = 0; component < 2; ++component) {
-      if (is_closed) {
-        change.add_observation({{get_unknown(tie_.leaf, kExport, component), 1}}, 0,
-                               square(kPowerFloor * leaf.capacity));
-      } else {
-        change.add_free_term({{get_unknown(tie_.leaf, kBalanceMultiplier, component), 1}},
-                             kHighestLoading * leaf.capacity);
-      }
-    }
+    const bool is_closed = table_.nodes[tie_.leaf].is_closed;
     const std::span<const Member> pool = context_.reported.explanation.anomalies;
     Explanation explanation = context_.reported.explanation;
-    explanation.add_fixed(solve_columns(table_.model, std::move(change), path_));
+    explanation.add_fixed(borrow_member(port_.change));
     refine_anomalies(pool, explanation);
     const FittedExplanation changed{std::move(explanation)};
     const FittedExplanation& loaded = is_closed ? context_.reported : changed;
@@ -151,8 +165,8 @@ class ModeFinder {
   const TableTie& tie_;
   // Only a shunt makes the modes of a tie differ outside these nodes.
   std::vector<Index> path_ = list_path_with_root(table_, tie_);
-  Member probe_ = solve_columns(table_.model, create_port_probe(table_, tie_), path_);
-  Forecast fixed_forecast_{*context_.reported.explanation.fixed, *probe_};
+  PortEquations port_{table_, tie_, path_};
+  Forecast fixed_forecast_{*context_.reported.explanation.fixed, port_.probe};
   double origin_ = context_.reported.fit.get_log_evidence();
   boost::container::small_vector<TieMode, 2 + kAnomalyModeLimit + kOpeningModeLimit> modes_;
 };
@@ -164,6 +178,7 @@ Hypothesis create_port_probe(const HypothesisTable& table, const TableTie& tie) 
   const Index port = tie.end == 1 && leaf.is_closed ? leaf.parent : tie.leaf;
   const Index head = get_unknown(table.nodes[tie.leaf].root, kPotential);
   Hypothesis probe;
+  probe.equations.reserve(kPortVariableCount);
   for (const Direction& direction :
        {Direction{{head, 1}}, Direction{{get_unknown(port, kPotential), 1}, {head, -1}},
         Direction{{get_unknown(port, kPotential, 1), 1}}, Direction{{get_unknown(tie.leaf, kExport), 1}},

@@ -63,28 +63,57 @@ Quad apply_gains(const TreeModel::Node& node, const Quad& values) {
           (exchanged * __builtin_shufflevector(potential, gains, 2, 3, 6, 5))};
 }
 
+// Completes `column`, which has the values of the nodes.
+void append_sums(std::span<const BalanceWeights> sums, Column& column) {
+  column.copy_potentials();
+  for (const BalanceWeights& weights : sums) {
+    Vector2 sum{};
+    for (Index node = 0; node < weights.size(); ++node)
+      sum += weights[node] * Panel<2, 2>::load(&column.values[get_unknown(node, kBalanceMultiplier)]).lanes;
+    column.values.push_back(sum_entries(sum));
+  }
+}
+
 }  // namespace
 
-TreeModel::TreeModel(ScratchVector<Node> nodes)
+Column::Column(Extent column_extent, std::size_t node_count) : extent(column_extent) {
+  values.reserve((kUnknownsPerNode * node_count) + kUsualSumCount);
+  values.resize(kUnknownsPerNode * node_count);
+}
+
+void Column::copy_potentials() {
+  potentials.resize(values.size() / kUnknownsPerNode);
+  for (Index node = 0; node < potentials.size(); ++node) potentials[node] = values[get_unknown(node, kPotential)];
+}
+
+TreeModel::TreeModel(ScratchVector<Node> nodes, std::span<const BalanceWeights> sums)
     : nodes_(std::move(nodes)),
       parents_(nodes_.size()),
       local_inverses_(nodes_.size()),
       bus_responses_(nodes_.size()),
       branch_responses_(nodes_.size()),
       covariances_(nodes_.size()),
-      potentials_(nodes_.size()) {
-  means_.reserve((kUnknownsPerNode * nodes_.size()) + kUsualSumCount);
-  means_.resize(kUnknownsPerNode * nodes_.size());
-  const std::array columns{means_.data()};
+      means_(Column::kSums, nodes_.size()) {
+  std::vector<double*> columns{means_.values.data()};
+  for (const BalanceWeights& weights : sums) {
+    double* const values =
+        sum_columns_.emplace_back(std::make_shared<Column>(Column::kSums, nodes_.size()))->values.data();
+    for (Index node = 0; node < nodes_.size(); ++node) {
+      Panel<2, kUnknownsPerNode>().store(values + get_unknown(node, kPotential));
+      Panel<2, 2>{weights[node]}.store(values + get_unknown(node, kBalanceMultiplier));
+    }
+    columns.push_back(values);
+  }
   run_vectorized([&]<std::size_t>() {
     for (std::size_t index = nodes_.size(); index-- > 0;) factorize_node(index);
     for (std::size_t index = nodes_.size(); index-- > 0;) eliminate_node(index, columns);
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       add_parent_covariance(index);
       substitute_node(index, columns);
-      potentials_[index] = means_[get_unknown(index, kPotential)];
     }
   });
+  append_sums(sums, means_);
+  for (const std::shared_ptr<Column>& column : sum_columns_) append_sums(sums, *column);
 }
 
 // With M and E as the blocks of the bus and the branch, and P = (I - M E)^-1, the inverse of the node's own block is
@@ -102,8 +131,8 @@ void TreeModel::factorize_node(std::size_t index) {
   store_columns(branch_inverse, &covariances_[index].entries[std::size_t{kUnknownsPerBus} * kUnknownsPerNode]);
   store_columns(apply_gains(node, split_columns(inverse.transpose())), bus_responses_[index].entries.data());
   store_columns(apply_gains(node, branch_inverse), branch_responses_[index].entries.data());
-  join_pair(node.bus_right_side).store(&means_[get_unknown(index, kPotential)]);
-  join_pair(node.branch_right_side).store(&means_[get_unknown(index, kDropMultiplier)]);
+  join_pair(node.bus_right_side).store(&means_.values[get_unknown(index, kPotential)]);
+  join_pair(node.branch_right_side).store(&means_.values[get_unknown(index, kDropMultiplier)]);
 }
 
 void TreeModel::add_parent_covariance(std::size_t index) {

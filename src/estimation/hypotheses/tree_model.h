@@ -11,6 +11,7 @@
 // t g'x + t^2 g' K^-1 g / 2. At a multiplier, t is an extra injection or an extra rise of the potential.
 
 #include <array>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,24 @@ struct Coefficient {
   double value = 0;
 };
 
+// K^-1 g for a direction g.
+struct Column {
+  // Which entries are set: those of one path's nodes, those of all nodes, or those of the model's sums too.
+  enum Extent : std::uint8_t { kPath, kNodes, kSums };
+
+  // Leaves the values of the nodes uninitialized.
+  Column(Extent column_extent, std::size_t node_count);
+
+  void copy_potentials();
+
+  Extent extent;
+  ScratchBuffer<double> values;
+  ScratchBuffer<double> potentials;  // a copy of each node's first value, except for a path
+};
+
+// By node: the weights of its balance multiplier in a long direction.
+using BalanceWeights = ScratchVector<Vector2>;
+
 class TreeModel {
  public:
   using Block = Matrix4<Matrix2>;
@@ -53,18 +72,16 @@ class TreeModel {
     Index parent = kNoIndex;    // a smaller index
   };
 
-  explicit TreeModel(ScratchVector<Node> nodes);
+  // Each of `sums` gets a further unknown, which stands for that weighted sum of others.
+  explicit TreeModel(ScratchVector<Node> nodes, std::span<const BalanceWeights> sums = {});
 
   [[nodiscard]] std::size_t get_node_count() const { return parents_.size(); }
-  // Those of the nodes' unknowns, and then those of add_sum.
-  [[nodiscard]] const ScratchBuffer<double>& get_means() const { return means_; }
+  // Those of the nodes' unknowns, and then those of the sums.
+  [[nodiscard]] const ScratchBuffer<double>& get_means() const { return means_.values; }
   // The mean of the first component of each node's potential.
-  [[nodiscard]] std::span<const double> get_potentials() const { return potentials_; }
-  // Returns the index of a further unknown with `mean`, which stands for a weighted sum of others.
-  Index add_sum(double mean) {
-    means_.push_back(mean);
-    return means_.size() - 1;
-  }
+  [[nodiscard]] std::span<const double> get_potentials() const { return means_.potentials; }
+  [[nodiscard]] Index get_sum_unknown(std::size_t index) const { return (kUnknownsPerNode * get_node_count()) + index; }
+  [[nodiscard]] const std::shared_ptr<Column>& get_sum_column(std::size_t index) const { return sum_columns_[index]; }
   // Returns the covariances of the unknown `column` of a node with its unknowns from `row` on. If `column` is of the
   // branch, `row` must be too.
   [[nodiscard]] const double* get_covariances(Index node, Index row, Index column) const {
@@ -117,8 +134,8 @@ class TreeModel {
   ScratchBuffer<BusColumns<kUnknownsPerBus>> bus_responses_;
   ScratchBuffer<BusColumns<kUnknownsPerBus>> branch_responses_;
   ScratchBuffer<Covariance> covariances_;
-  ScratchBuffer<double> means_;
-  ScratchBuffer<double> potentials_;
+  Column means_;
+  std::vector<std::shared_ptr<Column>> sum_columns_;
 };
 
 }  // namespace gridse::estimation

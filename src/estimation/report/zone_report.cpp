@@ -213,6 +213,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   ZoneResult result{.id = plan.id,
                     .status = ZoneStatus::kDeenergized,
                     .border_disagreement_sigma = std::sqrt(limit_statistic(solution.border_chi_square))};
+  if (solution.circuit->has_branch_corrections) prefetch_arrays(Prefetch::kNow, plan.branches);
   result.buses.resize(plan.buses.size(), {BusStatus::kDeenergized});
   for (Index bus = 0; bus < plan.buses.size(); ++bus) {
     const Index variable = solution.circuit->bus_variables[bus];

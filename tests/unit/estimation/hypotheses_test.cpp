@@ -18,7 +18,7 @@ class HypothesisFitTest : public testing::Test {
   Complex draw_complex() { return {draw_number(), draw_number()}; }
   Index draw_node() { return random_() % kTreeNodeCount; }
 
-  TreeModel create_model() {
+  TreeModel create_model(std::span<const BalanceWeights> sums = {}) {
     ScratchVector<TreeModel::Node> nodes(kTreeNodeCount);
     for (Index index = 0; TreeModel::Node & node : nodes) {
       node.parent = index == 0 ? kNoIndex : random_() % index;
@@ -31,7 +31,7 @@ class HypothesisFitTest : public testing::Test {
       node.potential_gain = 1;
       node.export_gain = Matrix2::create_identity();
     }
-    return TreeModel(std::move(nodes));
+    return TreeModel(std::move(nodes), sums);
   }
 
   Anomaly draw_anomaly(Index node) {
@@ -113,6 +113,23 @@ TEST_F(HypothesisFitTest, GainsOfCompactFormsEqualThoseOfTheirEquations) {
     EXPECT_NEAR(gains[index], fit.compute_gain(candidates[index]), 1e-7) << index;
 }
 
+TEST_F(HypothesisFitTest, ExtendedForecastEqualsThatOfTheWholeFit) {
+  Hypothesis observations;
+  for (Index node = 1; node < 10; ++node) observations.add_observation({{get_unknown(node, kExport), 1}}, 0, 1);
+  const Member probe = solve_columns(model_, observations);
+  Fit fit(model_, draw_members());
+  const Forecast start(fit, *probe);
+  for (const Member& member : draw_members()) fit.add_member(member);
+
+  const AugmentedMatrix extended = start.extend_fit(fit).take_posterior();
+
+  const AugmentedMatrix expected = fit.predict_values(*probe);
+  const std::size_t count = probe->equations.size();
+  for (std::size_t row = 0; row < count; ++row) {
+    for (std::size_t column = 0; column <= count; ++column) EXPECT_EQ(extended[row][column], expected[row][column]);
+  }
+}
+
 TEST_F(HypothesisFitTest, SumsStandForTheirDirections) {
   std::array<Direction, 2> directions;
   std::array weights{BalanceWeights(kTreeNodeCount), BalanceWeights(kTreeNodeCount)};
@@ -123,13 +140,12 @@ TEST_F(HypothesisFitTest, SumsStandForTheirDirections) {
       weights[index][node][0] += directions[index].back().value;
     }
   }
+  model_ = create_model(weights);
   Fit long_fit(model_, draw_members());
   Fit short_fit = long_fit;
-  for (const Direction* direction = directions.data(); const Equation& sum : add_sums(model_, weights)) {
-    long_fit.add_member(solve_columns(model_, Hypothesis().add_error(*direction++, 0.1, 0.04)));
-    Hypothesis factor;
-    factor.add_error(sum.direction, 0.1, 0.04).equations[0].column = sum.column;
-    short_fit.add_member(std::make_shared<const Hypothesis>(factor));
+  for (std::size_t index = 0; index < directions.size(); ++index) {
+    long_fit.add_member(solve_columns(model_, Hypothesis().add_error(directions[index], 0, 0.04)));
+    short_fit.add_member(std::make_shared<const Hypothesis>(Hypothesis().add_common_error(model_, index, 0.04)));
   }
 
   EXPECT_NEAR(short_fit.get_log_evidence(), long_fit.get_log_evidence(), 1e-7);
