@@ -52,6 +52,7 @@ struct TableLayout {
     Index branch_voltage = 0;  // at the node's end
   };
 
+  TableLayout() = default;
   // `is_included` is by zone.
   TableLayout(const FeederModel& model, const std::vector<bool>& is_included);
 

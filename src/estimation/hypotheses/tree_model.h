@@ -106,9 +106,8 @@ class TreeModel {
 
  private:
   // A column-major matrix with one column for each unknown of a bus.
-  template <std::size_t kRowCount>
   struct alignas(64) BusColumns {
-    std::array<double, kUnknownsPerBus * kRowCount> entries;
+    std::array<double, std::size_t{kUnknownsPerBus} * kUnknownsPerNode> entries;
   };
 
   // The columns of the bus's unknowns, and then the branch's own block.
@@ -117,22 +116,24 @@ class TreeModel {
   };
 
   void factorize_node(std::size_t index);
+  template <std::size_t kLaneCount>
   void add_parent_covariance(std::size_t index);
   [[nodiscard]] double compute_parent_covariance(Index bus_unknown, Index branch_unknown) const;
 
   // The steps of the two sweeps. The first leaves at a node its unknowns if its parent's are 0, and returns what it
   // adds to the right side of the parent's bus.
+  template <std::size_t kLaneCount>
   Panel<4, kUnknownsPerBus> eliminate_values(std::size_t node, double* values) const;
+  template <std::size_t kLaneCount>
   void eliminate_node(std::size_t node, std::span<double* const> columns) const;
+  template <std::size_t kLaneCount>
   void substitute_node(std::size_t node, std::span<double* const> columns) const;
 
   ScratchVector<Node> nodes_;  // after the elimination of their children
   ScratchBuffer<Index> parents_;
   // The change of a node's unknowns with the right side of its bus, while its parent's unknowns are 0.
-  ScratchBuffer<BusColumns<kUnknownsPerNode>> local_inverses_;
-  // The change of the unknowns of a node's bus, and of its branch, with those of its parent's bus.
-  ScratchBuffer<BusColumns<kUnknownsPerBus>> bus_responses_;
-  ScratchBuffer<BusColumns<kUnknownsPerBus>> branch_responses_;
+  ScratchBuffer<BusColumns> local_inverses_;
+  ScratchBuffer<BusColumns> responses_;  // the change of a node's unknowns with those of its parent's bus
   ScratchBuffer<Covariance> covariances_;
   Column means_;
   std::vector<std::shared_ptr<Column>> sum_columns_;

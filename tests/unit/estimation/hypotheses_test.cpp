@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "estimation/hypotheses/anomaly.h"
+#include "estimation/hypotheses/joints.h"
 #include "estimation/hypotheses/subset_scorer.h"
 
 namespace gridse::estimation {
@@ -111,6 +112,53 @@ TEST_F(HypothesisFitTest, GainsOfCompactFormsEqualThoseOfTheirEquations) {
 
   for (std::size_t index = 0; index < candidates.size(); ++index)
     EXPECT_NEAR(gains[index], fit.compute_gain(candidates[index]), 1e-7) << index;
+}
+
+TEST_F(HypothesisFitTest, BoundOmitsOnlyJointsBelowTheGain) {
+  const auto layout = std::make_shared<TableLayout>();
+  layout->nodes.resize(kTreeNodeCount);
+  ScratchVector<NodeState> states(kTreeNodeCount);
+  for (Index node = 1; node < kTreeNodeCount; ++node) {
+    layout->line_nodes.push_back(node);
+    states[node] = {.impedance = {0.02, 0.01}, .export_power = 0.1 * draw_complex()};
+  }
+  const HypothesisTable table{.layout = layout, .states = states, .model = model_};
+  Fit fit(model_, draw_members());
+  const ScratchVector<Anomaly> all_joints = list_supported_joints(table, fit, -kInfinity);
+
+  // The log odds of one size are -8.8.
+  for (const double min_gain : {-8.75, -8.7, -8.6}) {
+    const ScratchVector<Anomaly> supported = list_supported_joints(table, fit, min_gain);
+
+    EXPECT_LT(supported.size(), all_joints.size());
+    int count = 0;
+    for (const Anomaly& joint : all_joints) {
+      if (fit.compute_gain(joint.create_hypothesis()) <= min_gain) continue;
+      EXPECT_GT(std::ranges::count(supported, joint.get_node(), &Anomaly::get_node), 0) << joint.get_node();
+      ++count;
+    }
+    EXPECT_GT(count, 0) << min_gain;
+  }
+}
+
+TEST_F(HypothesisFitTest, EveryLaneCountGivesTheSameBits) {
+  const auto compute_results = [&](std::size_t lane_count) {
+    lane_count_limit = lane_count;
+    random_.seed(2);  // NOLINT(cert-msc32-c,cert-msc51-cpp): each call must draw the same model
+    model_ = create_model();
+    Fit fit(model_, draw_members());
+    const std::array cuts{Cut{5, kDropMultiplier, 1, 1e-6}, Cut{6, kBalanceMultiplier, 1, 1e-6}};
+    const ScratchBuffer<double> gains = fit.compute_cut_gains(cuts);
+    fit.add_member(std::make_shared<const Hypothesis>(draw_anomaly(kTreeNodeCount - 2).create_hypothesis()));
+    ScratchBuffer<double> results = fit.compute_potentials();
+    results.insert(results.end(), {gains[0], gains[1], fit.get_log_evidence()});
+    return results;
+  };
+
+  const ScratchBuffer<double> expected = compute_results(2);
+
+  EXPECT_EQ(compute_results(4), expected);
+  EXPECT_EQ(compute_results(8), expected);
 }
 
 TEST_F(HypothesisFitTest, ExtendedForecastEqualsThatOfTheWholeFit) {
