@@ -199,18 +199,19 @@ ScratchBuffer<double> compute_gains(Fit& fit, std::span<const Hypothesis> candid
 void screen_anomalies(const Fit& fit, std::span<const Anomaly> anomalies, double min_gain,
                       std::vector<const Anomaly*>& supported) {
   if (anomalies.empty()) return;
-  ScratchBuffer<const Anomaly*> selected(anomalies.size() + 1);
-  const Anomaly** end = selected.data();
+  ScratchBuffer<Index> selected(anomalies.size() + 1);
+  Index* end = selected.data();
   visit_projections(
       fit, anomalies.size(), [&](std::size_t index) { return &anomalies[index]; },
       [&](const auto& lanes, const auto& projection, std::size_t first, std::size_t lane_count) {
         const auto gains = lanes.bound_gain(projection);
         for (std::size_t lane = 0; lane < lane_count; ++lane) {
-          *end = &anomalies[first + lane];
+          *end = first + lane;
           end += gains[lane] > min_gain ? 1 : 0;
         }
       });
-  supported.insert(supported.end(), selected.data(), end);
+  supported.reserve(supported.size() + (end - selected.data()));
+  for (const Index index : std::span(selected.data(), end)) supported.push_back(&anomalies[index]);
 }
 
 }  // namespace gridse::estimation

@@ -215,11 +215,11 @@ void Fit::score_cuts(std::span<const Cut> cuts, Real* entries, double* gains) co
 ScratchBuffer<double> Fit::compute_cut_gains(std::span<const Cut> cuts) const {
   constexpr std::size_t kLaneLimit = 4;
   ScratchBuffer<double> gains(cuts.size());
-  ScratchBuffer<double> entries(4 * kLaneLimit * pivots_.size());
+  ScratchBuffer<double> storage(4 * kLaneLimit * pivots_.size());
+  void* const entries = storage.data();
   run_vectorized<kLaneLimit>([&]<std::size_t kLaneCount>() {
     for (std::size_t first = 0; first < cuts.size(); first += kLaneCount)
-      score_cuts(cuts.subspan(first), static_cast<Lanes<kLaneCount>*>(static_cast<void*>(entries.data())),
-                 &gains[first]);
+      score_cuts(cuts.subspan(first), static_cast<Lanes<kLaneCount>*>(entries), &gains[first]);
   });
   return gains;
 }

@@ -114,7 +114,17 @@ Explanation merge_competitors(Explanation explanation, std::span<const Competiti
   return explanation;
 }
 
-// Returns the log evidence of each of `changes` beside `rest`. `cuts` are those of the changes without equations.
+// Returns those of the changes without equations.
+ScratchVector<Cut> list_cuts(std::span<const Change> changes) {
+  ScratchVector<Cut> cuts;
+  cuts.reserve(changes.size());
+  for (const Change& change : changes) {
+    if (!change.equations) cuts.push_back(change.cut);
+  }
+  return cuts;
+}
+
+// Returns the log evidence of each of `changes` beside `rest`. `cuts` is the result of list_cuts.
 ScratchBuffer<double> compute_change_evidence(const FittedExplanation& rest, std::span<const Change> changes,
                                               std::span<const Cut> cuts) {
   const ScratchBuffer<double> cut_gains = rest.fit.compute_cut_gains(cuts);
@@ -218,11 +228,9 @@ std::vector<ScoredChange> score_changes(std::span<const Member> pool, const Fitt
                                         std::span<const Change> changes, double min_log_evidence) {
   if (changes.empty()) return {};
   const Explanation& explanation = start.explanation;
-  ScratchVector<Cut> cuts;
-  cuts.reserve(changes.size());
-  for (const Change& change : changes) {
-    if (!change.equations) cuts.push_back(change.cut);
-  }
+  const ScratchVector<Cut> cuts = list_cuts(changes);
+  // The two starts are all subsets of a pool with one anomaly.
+  const bool has_all_subsets = pool.empty() || (pool.size() == 1 && std::ranges::equal(pool, explanation.anomalies));
   // By change: its best log evidence, and the index in `rests` that gives it.
   ScratchBuffer<double> scores(changes.size(), -kInfinity);
   ScratchBuffer<std::uint8_t> rest_indices(changes.size());
@@ -242,9 +250,6 @@ std::vector<ScoredChange> score_changes(std::span<const Member> pool, const Fitt
         scores[index] = std::max(scores[index], evidence[index]);
       }
       const auto best = std::ranges::max_element(evidence);
-      // The two starts are all subsets of a pool with one anomaly.
-      const bool has_all_subsets =
-          pool.empty() || (pool.size() == 1 && std::ranges::equal(pool, explanation.anomalies));
       if (*best == -kInfinity || has_all_subsets) break;
       const Hypothesis hypothesis = changes[best - evidence.begin()].create_hypothesis();
       current.add_fixed(borrow_member(hypothesis));

@@ -77,11 +77,14 @@ double compute_logarithm(double value) {
 double compute_exponential(double exponent) {
   constexpr double kLimit = 700;
   if (!(std::abs(exponent) < kLimit)) return exponent < 0 ? 0 : exponent * std::numeric_limits<double>::infinity();
-  const auto power = static_cast<int>(std::lround(exponent * std::numbers::log2e));
-  const double remainder = exponent - (power * std::numbers::ln2);
-  double series = 1;
-  for (int order = 9; order > 0; --order) series = 1 + (series * remainder / order);
-  return std::ldexp(series, power);
+  const auto power = static_cast<std::int64_t>((exponent * std::numbers::log2e) + std::copysign(0.5, exponent));
+  const double remainder = exponent - (static_cast<double>(power) * std::numbers::ln2);
+  double series = 1.0 / 362880;
+  for (const double coefficient : {1.0 / 40320, 1.0 / 5040, 1.0 / 720, 1.0 / 120, 1.0 / 24, 1.0 / 6, 0.5, 1.0, 1.0})
+    series = coefficient + (series * remainder);
+  // The calls of lround and ldexp would take longer than the rest.
+  constexpr std::int64_t kExponentUnit = std::int64_t{1} << 52U;
+  return series * std::bit_cast<double>(std::bit_cast<std::int64_t>(1.0) + (power * kExponentUnit));
 }
 
 double add_logarithms(double first, double second) {

@@ -57,6 +57,15 @@ class HypothesisFitTest : public testing::Test {
   TreeModel model_ = create_model();
 };
 
+TEST(Exponential, MatchesTheStandardLibrary) {
+  for (int step = -1890; step <= 1890; ++step) {
+    const double exponent = 0.37 * step;
+    EXPECT_NEAR(compute_exponential(exponent) / std::exp(exponent), 1, 1e-9) << exponent;
+  }
+  EXPECT_EQ(compute_exponential(0), 1);
+  EXPECT_EQ(compute_exponential(-kInfinity), 0);
+}
+
 TEST_F(HypothesisFitTest, BoundIsSlightlyAboveTheGain) {
   Fit fit(model_, draw_members());
   for (Index node = 0; node < kTreeNodeCount; node += 3) {
