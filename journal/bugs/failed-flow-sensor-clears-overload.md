@@ -11,11 +11,16 @@ What the other readings overstated in the violation's snapshot is subtracted fir
 
 A lone head sensor that falls to a plausible value still clears the alarm, since a real recovery gives the same readings.
 
-**Result.** Of 40 alarms on SimBench, 2 still clear. There, unmetered loads at the busbar could explain the transformer's reading, so the others do not contradict the sensor by 4 σ (K240). All 20 real recoveries clear.
-That the transformer's flow has not changed would decide it, but an old reference snapshot could then hold a recovered alarm.
+That left 2 of 40 alarms on SimBench, where unmetered loads at the busbar could explain the transformer's reading. But they would have had to rise just then.
+The transformers' sensors remove a share of the element's variance, and so must show that share of a real fall. `list_unseen_falls` keeps an element if they show less than half of it.
+With a share of 0.63, a failed sensor gave 0.0 where 0.4 was expected, and a real recovery 0.6.
+
+**Result.** None of 40 alarms clears, 20 of them on fresh seeds, and all 40 real recoveries clear.
+
+**What remains (K240).** Below a share of 0.1 the test is off, since solves without any such sensor gave shares of up to 0.03. An unreported transfer to an unmetered feeder of the same transformer holds the alarm until the transformer's flow falls.
 
 **Wrong guess.** The first version took only the sensors of the feeders that report the elements, and still cleared 6 of 12. A head line is reported by the feeder above, and its sensor belongs to the one below.
 
-**Cost.** Up to three more solves in each scope when an overload ends, at background priority. A recovery that rests on one sensor needs the full scope. The pass is unchanged.
+**Cost.** Up to three more solves in each scope when an overload ends, and two more per sensor after a steep fall, at background priority. A recovery that rests on one sensor needs the full scope. The pass is unchanged.
 
 **Tests.** `test_head_sensor_that_fails_to_zero_does_not_clear_an_overload` and `test_overload_clears_when_the_transformer_confirms_the_head_sensor`.

@@ -27,6 +27,9 @@ constexpr std::array kCauseScales{0.5, 1.5, 5.0, 15.0, 50.0, 150.0, 500.0, 1500.
 constexpr double kTrustedFaultProbability = 1e-12;
 constexpr int kConfirmationSolveLimit = 64;
 constexpr std::size_t kFallenSensorLimit = 3;
+// Other loads change by less within the age of a reference, and a wrong ratio is larger.
+constexpr double kSteepFallShare = 0.2;
+constexpr double kVisibleFallShare = 0.1;
 
 grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sensors) {
   const auto all = std::views::values(feeders);
@@ -440,6 +443,55 @@ void subtract_earlier_bias(ElementSolver& earlier, Id sensor_id, Values& later_v
   }
 }
 
+// Returns the flow sensors of the transformers in the other feeders, if `sensor_id` is that of a line.
+std::set<Id> list_supply_sensors(const Case& feeders, Id sensor_id) {
+  std::multimap<Id, Id> sensors_by_feeder;
+  std::optional<Id> own_feeder_id;
+  visit_readings(feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const grid::Reading&) {
+    if (is_flow(sensor) && zone.branches[sensor.object].kind != grid::BranchKind::kLine) {
+      sensors_by_feeder.emplace(zone.feeder_id, sensor.id);
+    } else if (sensor.id == sensor_id) {
+      own_feeder_id = zone.feeder_id;
+    }
+  });
+  if (!own_feeder_id) {
+    return {};
+  }
+  sensors_by_feeder.erase(*own_feeder_id);
+  return {std::views::values(sensors_by_feeder).begin(), std::views::values(sensors_by_feeder).end()};
+}
+
+// Returns the elements whose steep fall only `sensor_id` shows, although the sensors of their supply would show a part
+// of it. That part is the share of the variance that they remove. Unmetered loads elsewhere can explain the later
+// snapshot alone, but would have had to rise by as much at the same time. `later_values` lack the sensor.
+std::set<Id> list_unseen_falls(ElementSolver& earlier, ElementSolver& later, Id sensor_id, const Values& later_values) {
+  const auto has_fallen_steeply = [&](const Values::value_type& entry) {
+    return later_values.contains(entry.first) && earlier.published_values.contains(entry.first) &&
+           entry.second.value < (1 - kSteepFallShare) * earlier.published_values.at(entry.first).value;
+  };
+  std::set<Id> removed_ids = list_supply_sensors(earlier.inputs, sensor_id);
+  if (removed_ids.empty() || std::ranges::none_of(later.published_values, has_fallen_steeply)) {
+    return {};
+  }
+  removed_ids.insert(sensor_id);
+  const Values with_supply = earlier.compute_values(remove_readings(earlier.inputs, {sensor_id}));
+  const Values without_supply = earlier.compute_values(remove_readings(earlier.inputs, removed_ids));
+  std::set<Id> element_ids;
+  for (const auto& [id, value] : later.published_values | std::views::filter(has_fallen_steeply)) {
+    if (!with_supply.contains(id) || !without_supply.contains(id)) {
+      continue;
+    }
+    // The later sigma is larger if those sensors have fallen silent.
+    const double sigma = std::max(with_supply.at(id).sigma, later_values.at(id).sigma);
+    const double share = 1 - estimation::square(sigma / without_supply.at(id).sigma);
+    const double expected_fall = share * (earlier.published_values.at(id).value - value.value);
+    if (share > kVisibleFallShare && with_supply.at(id).value - later_values.at(id).value < expected_fall / 2) {
+      element_ids.insert(id);
+    }
+  }
+  return element_ids;
+}
+
 bool is_fault_probable(const PublishedFeeders& feeders, Id sensor_id) {
   double probability = 0;
   for (const auto& [feeder_id, feeder] : feeders) {
@@ -543,18 +595,27 @@ std::set<Id> list_doubted_recoveries(const PublishedFeeders& earlier, const Publ
   }
   ElementSolver earlier_solver(earlier, alarm, settings);
   ElementSolver later_solver(later, alarm, settings);
+  const auto has_recovered_without_sensor = [&](const Observation& value) {
+    return is_inside_limit(alarm, value, settings, /*counts_growth=*/false);
+  };
   std::set<Id> doubted_ids;
   for (const Id sensor_id : list_fallen_sensors(earlier_solver.inputs, later_solver.inputs, alarm)) {
     const bool is_sensor_doubted =
         !is_scope_complete || (is_fault_probable(later, sensor_id) && !is_fault_probable(earlier, sensor_id));
+    Values values = later_solver.compute_values(remove_readings(later_solver.inputs, {sensor_id}));
+    std::erase_if(values, [&](const Values::value_type& entry) {
+      return !recovery.candidate_ids.contains(entry.first) || !later_solver.published_values.contains(entry.first) ||
+             has_recovered_without_sensor(entry.second);
+    });
     const auto is_doubted = [&](const Values::value_type& entry) {
       const auto& [id, value] = entry;
-      const Values& published = later_solver.published_values;
-      return recovery.candidate_ids.contains(id) && published.contains(id) &&
-             !is_inside_limit(alarm, value, settings, /*counts_growth=*/false) &&
-             (is_sensor_doubted || value.value - published.at(id).value > estimation::kVisibleSigmaCount * value.sigma);
+      const double difference = value.value - later_solver.published_values.at(id).value;
+      return !has_recovered_without_sensor(value) &&
+             (is_sensor_doubted || difference > estimation::kVisibleSigmaCount * value.sigma);
     };
-    Values values = later_solver.compute_values(remove_readings(later_solver.inputs, {sensor_id}));
+    if (is_scope_complete) {
+      doubted_ids.merge(list_unseen_falls(earlier_solver, later_solver, sensor_id, values));
+    }
     if (is_scope_complete && std::ranges::any_of(values, is_doubted)) {
       subtract_earlier_bias(earlier_solver, sensor_id, values);
     }

@@ -50,8 +50,8 @@ LossEffect compute_loss_effect(const PublishedFeeders& earlier, const PublishedF
 std::optional<LossEffect> compute_local_loss_effect(const Scope& scope, Recovery recovery, const Settings& settings);
 
 // Returns the candidates of an overload whose recovery rests on one flow sensor that has probably failed: the other
-// readings contradict it, or the later estimate newly doubts it. A scope that is not complete may lack those readings,
-// so it gives every candidate that rests on one flow sensor.
+// readings contradict it or have not fallen with it, or the later estimate newly doubts it. A scope that is not
+// complete may lack those readings, so it gives every candidate that rests on one flow sensor.
 std::set<Id> list_doubted_recoveries(const PublishedFeeders& earlier, const PublishedFeeders& later,
                                      bool is_scope_complete, const Recovery& recovery, const Settings& settings);
 

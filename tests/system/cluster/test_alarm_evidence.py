@@ -143,8 +143,8 @@ ABSORBED_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K
 
 @pytest.mark.parametrize(
     ("gain", "busbar_power"),
-    [(0, 0), (0.5, 0), (None, 0), pytest.param(0.5, 5e6, marks=ABSORBED_FAULT)],
-    ids=["zero", "ratio", "healthy", "unmetered_busbar_load"],
+    [(0, 0), (0.5, 0), (None, 0), (0.5, 1.5e6), (None, 1.5e6), pytest.param(0.5, 5e6, marks=ABSORBED_FAULT)],
+    ids=["zero", "ratio", "healthy", "ratio_beside_load", "healthy_beside_load", "ratio_beside_large_load"],
 )
 def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_alarmed_cluster, gain, busbar_power):
     grid = Substation()
