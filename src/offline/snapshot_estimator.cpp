@@ -130,14 +130,13 @@ void SnapshotEstimator::update_plans() {
   estimator_.update_plans(plan_.get_feeder_plans());
 }
 
-SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) {
+SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::vector<grid::Reading> readings) {
   const estimation::AreaLayout layout = build_area_layout(get_plan(), options_.areas);
-  std::vector<grid::Reading> used_readings(readings.begin(), readings.end());
   if (options_.estimator.reject_bad_data) {
-    freeze_detector_.mark_snapshot(used_readings);
-    std::ranges::for_each(used_readings, &grid::Reading::drop_if_frozen);
+    freeze_detector_.mark_snapshot(readings);
+    std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
   }
-  SnapshotEstimate estimate{get_plan(), get_plan().split_readings(used_readings)};
+  SnapshotEstimate estimate{get_plan(), get_plan().split_readings(readings)};
   estimate.conductor_network = conductor_network_;
   for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
     estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)

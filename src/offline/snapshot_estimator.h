@@ -58,7 +58,7 @@ class SnapshotEstimator {
   // `readings` is from grid::compute_snapshot_readings. Consecutive calls are
   // consecutive snapshots, which reveal frozen values. The tolerances are learned from every call for the next one. The
   // first call has no earlier one to learn from, so it repeats its pass until they have settled.
-  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings);
+  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::vector<grid::Reading> readings);
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 

@@ -1,5 +1,7 @@
 #include "estimation/level/frame_alignment.h"
 
+#include "estimation/linear/block_matrix.h"
+
 namespace gridse::estimation {
 
 boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> variables,
@@ -22,6 +24,7 @@ Index find_phase_anchor(const BorderFactor& factor, const Variable& variable) {
 
 FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> values) : factor_(child.factor) {
   const auto anchors = find_anchors(std::span(factor_->variables).first(factor_->column_count), factor_->fragments);
+  columns_.reserve(factor_->column_count);
   for (std::size_t position = 0; position < factor_->column_count; ++position) {
     const Complex value = values[child.variables[position]];
     const Complex origin = factor_->values[position];
@@ -99,12 +102,19 @@ void FrameAlignment::transform_directions(const Columns& columns, MatrixView<dou
     const Column& column = columns[position];
     double* const own = directions[kUnknownsPerVariable * position];
     const double* const anchor = directions[kUnknownsPerVariable * column.anchor];
-    for (std::size_t real = 0, imaginary = directions.column_count; real < directions.column_count;
-         ++real, ++imaginary) {
-      const Vector2 step = (column.by_value * Vector2{own[real], own[imaginary]}) +
-                           (column.by_anchor * Vector2{anchor[real], anchor[imaginary]});
-      own[real] = step[0];
-      own[imaginary] = step[1];
+    const Matrix2 by_value = column.by_value;
+    const Matrix2 by_anchor = column.by_anchor;
+    const std::size_t length = directions.column_count;
+    // The two rows are those of the anchor, or do not overlap them.
+#pragma GCC ivdep
+    for (std::size_t index = 0; index < length; ++index) {
+      const auto compute_step = [&](int part) {
+        return ((by_value(part, 0) * own[index]) + (by_value(part, 1) * own[length + index])) +
+               ((by_anchor(part, 0) * anchor[index]) + (by_anchor(part, 1) * anchor[length + index]));
+      };
+      const std::array steps{compute_step(0), compute_step(1)};
+      own[index] = steps[0];
+      own[length + index] = steps[1];
     }
   };
   for (const bool is_anchor : {false, true}) {
@@ -118,7 +128,8 @@ void FrameAlignment::transform_directions(const Columns& columns, MatrixView<dou
 void FrameAlignment::transform_solution(LinearSolution& solution) const {
   const std::size_t size = solution.steps.size();
   for (const Columns* const columns : {&columns_, &phase_columns_}) {
-    transform_directions(*columns, {solution.covariance_root.data(), size, size});
+    run_vectorized<4>(
+        [&]<std::size_t>() { transform_directions(*columns, {solution.covariance_root.data(), size, size}); });
     transform_directions(*columns, {solution.steps.data(), size, 1});
     for (std::size_t column = 0; column < columns->size(); ++column) {
       solution.steps[kUnknownsPerVariable * column] += (*columns)[column].offset[0];
@@ -138,14 +149,9 @@ void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
 void FrameAlignment::multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows) {
   const std::size_t right_side = source.column_count - 1;
   const auto multiply_row = [](const double* entries, const Matrix2& matrix) {
-    return (Vector2{matrix(0, 0), matrix(0, 1)} * entries[0]) + (Vector2{matrix(1, 0), matrix(1, 1)} * entries[1]);
+    return (matrix.get_row(0) * entries[0]) + (matrix.get_row(1) * entries[1]);
   };
-  const auto add_entries = [](Vector2 entries, double* target) {
-    target[0] += entries[0];
-    target[1] += entries[1];
-  };
-  std::ranges::fill(rows.get_entries(), 0.0);
-  for (std::size_t row = 0; row < source.row_count; ++row) {
+  const auto transform_row = [&](std::size_t row) {
     const double* const first =
         std::find_if(source[row], source[row] + right_side, [](double entry) { return entry != 0; });
     Vector2 offset_sums{};
@@ -153,15 +159,19 @@ void FrameAlignment::multiply_rows(const Columns& columns, MatrixView<const doub
     for (std::size_t position = (first - source[row]) / kUnknownsPerVariable; position < columns.size(); ++position) {
       const Column& column = columns[position];
       const double* const entries = source[row] + (kUnknownsPerVariable * position);
-      offset_sums += Vector2{entries[0], entries[1]} * column.offset;
-      add_entries(multiply_row(entries, column.by_value), rows[row] + (kUnknownsPerVariable * position));
+      offset_sums += load_vector(entries) * column.offset;
+      add_vector(multiply_row(entries, column.by_value), rows[row] + (kUnknownsPerVariable * position));
       if (column.anchor == kNoIndex) continue;
       anchor_sums += multiply_row(entries, column.by_anchor);
       if (position + 1 == columns.size() || columns[position + 1].anchor != column.anchor)
-        add_entries(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
+        add_vector(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
     }
     rows[row][right_side] = source[row][right_side] - sum_entries(offset_sums);
-  }
+  };
+  std::ranges::fill(rows.get_entries(), 0.0);
+  run_vectorized<4>([&]<std::size_t>() {
+    for (std::size_t row = 0; row < source.row_count; ++row) transform_row(row);
+  });
 }
 
 }  // namespace gridse::estimation

@@ -54,7 +54,8 @@ class FrameAlignment {
     Index anchor = kNoIndex;
   };
 
-  using Columns = boost::container::small_vector<Column, 16>;
+  // The default allocator of a small_vector ignores the alignment of Matrix2.
+  using Columns = boost::container::small_vector<Column, 16, std::allocator<Column>>;
 
   void align_phases();
   static void transform_directions(const Columns& columns, MatrixView<double> directions);

@@ -43,7 +43,7 @@ struct Workspace {
   Buffer<double> branches;  // B and c
   Buffer<double> gains;     // N', and c - B k
   Buffer<double> messages;  // K N, and N' (k - K c)
-  // By conductor.
+  // By conductor. A line or a terminal has only the first.
   Buffer<RowError> balances;
   Buffer<RowError> drops;
   Buffer<Complex> current_factors;               // from J to the branch's variable
@@ -111,7 +111,9 @@ class Smoother {
         laterals_(partition.laterals),
         workspace_(get_workspace()),
         rows_(problem.rows.data()),
+        terms_(problem.terms->data()),
         values_(problem.values.data()),
+        conductors_(laterals_.conductors.data()),
         states_(reserve_records(workspace_.states, laterals_.state_size + kLargestSize)),
         branches_(reserve_records(workspace_.branches, laterals_.state_size + kLargestSize)),
         gains_(reserve_records(workspace_.gains, laterals_.state_size + kLargestSize)),
@@ -126,7 +128,11 @@ class Smoother {
   void eliminate_nodes() const {
     visit_nodes(laterals_.nodes, [&]<std::size_t kCount>(const LateralNode& node) { linearize_bus<kCount>(node); });
     visit_nodes(laterals_.get_inner_nodes(), [&]<std::size_t kCount>(const LateralNode& node) {
-      if (!is_terminal<kCount>(node)) linearize_branch<kCount>(node);
+      if (is_line<kCount>(node)) {
+        linearize_line(node);
+      } else if (!is_terminal<kCount>(node)) {
+        linearize_branch<kCount>(node);
+      }
     });
     add_voltage_rows();
     for (std::size_t index = 0; index < laterals_.couplings.size(); ++index)
@@ -178,6 +184,13 @@ class Smoother {
     return kCount == 1 && node.is_terminal;
   }
 
+  template <std::size_t kCount>
+  static bool is_line(const LateralNode& node) {
+    return kCount == 1 && node.is_line;
+  }
+
+  [[nodiscard]] Vector2 load_value(Index variable) const { return std::bit_cast<Vector2>(values_[variable]); }
+
   static void add_entries(double* target, const Quad& entries) { (Quad::load(target) + entries).store(target); }
 
   template <std::size_t kCount>
@@ -195,6 +208,20 @@ class Smoother {
     store_block(block.transpose(), state + (column * kStride) + row, kStride);
   }
 
+  // Writes the state of one conductor, whose diagonal blocks are symmetric.
+  static void store_state(const Matrix2& first, const Matrix2& lower, const Matrix2& second,
+                          const Matrix2::Entries& vector, double* state) {
+    const auto store_row = [&](std::size_t row, const Matrix2::Entries& entries) {
+      Panel<4, 4>{entries}.store(state + (kUnknownsPerConductor * row));
+    };
+    const Matrix2::Entries upper = lower.transpose().entries;
+    store_row(0, __builtin_shufflevector(first.entries, lower.entries, 0, 1, 4, 5));
+    store_row(1, __builtin_shufflevector(first.entries, lower.entries, 2, 3, 6, 7));
+    store_row(2, __builtin_shufflevector(upper, second.entries, 0, 1, 4, 5));
+    store_row(3, __builtin_shufflevector(upper, second.entries, 2, 3, 6, 7));
+    store_row(4, vector);
+  }
+
   [[nodiscard]] std::size_t get_offset(const Term& term) const {
     return kUnknownsPerConductor * laterals_.slots[term.variable];
   }
@@ -204,22 +231,29 @@ class Smoother {
   void linearize_bus(const LateralNode& node) const {
     constexpr std::size_t kStride = Kernel<kCount>::kStride;
     double* const state = states_ + node.offset;
-    clear_state<kCount>(state);
+    if constexpr (kCount > 1) clear_state<kCount>(state);
     for (std::size_t slot = 0; slot < kCount; ++slot) {
-      const Row& row = rows_[laterals_.conductors[node.first_conductor + slot].balance_row];
-      const auto terms = problem_.get_all_terms(row);
-      const Complex current = sum_terms(terms, problem_.values);
-      const Matrix2 map = get_current_map(get_row_voltage(row, terms, problem_.values));
-      const Matrix2 covariance = Matrix2::create_diagonal(row.total_variance);
-      const RowError& error = balances_[node.first_conductor + slot] = {covariance, covariance * map};
-      Matrix2 derivative = Matrix2::create_product(to_vector(terms[0].coefficient));
-      if (!row.is_neutral) derivative += Matrix2::create_conjugate_product(map * to_vector(std::conj(current)));
+      const LateralConductor& conductor = conductors_[node.first_conductor + slot];
+      const Row& row = rows_[conductor.balance_row];
+      const std::span terms(terms_ + row.first_term, row.term_count + row.coupling_count);
+      const Vector2 target = problem_.compute_balance_target(row);
+      const Vector2 current = sum_products(terms, values_);
+      const Vector2 inverse = row.is_neutral ? Vector2{1, 0} : invert_conjugate(load_value(conductor.voltage));
+      const Matrix2 map = Matrix2::create_conjugate_product(inverse);
+      const Matrix2 response = map.scale_rows(row.total_variance);
+      balances_[node.first_conductor + slot] = {Matrix2::create_diagonal(row.total_variance), response};
+      Matrix2 derivative = Matrix2::create_product(std::bit_cast<Vector2>(terms[0].coefficient));
+      if (!row.is_neutral) derivative += Matrix2::create_conjugate_product(multiply_complex(inverse, current));
+      const Vector2 residual = multiply_complex(inverse, conjugate_vector(target)) - current;
+      if constexpr (kCount == 1) {
+        return store_state(Matrix2{}, derivative, -(map * response),
+                           Matrix2::create_from_columns(Vector2{}, residual).entries, state);
+      }
       const std::size_t own = kUnknownsPerConductor * slot;
       store_blocks<kStride>(derivative, state, own + kSecond, own);
-      store_block(-(map * error.response), state + ((own + kSecond) * (kStride + 1)), kStride);
-      store_vector((map * problem_.compute_balance_target(row)) - to_vector(current),
-                   state + (kUnknownsPerConductor * kCount * kStride) + own + kSecond);
-      for (const Term& term : terms.subspan(kCount == 1 ? terms.size() : row.term_count)) {
+      store_block(-(map * response), state + ((own + kSecond) * (kStride + 1)), kStride);
+      store_vector(residual, state + (kUnknownsPerConductor * kCount * kStride) + own + kSecond);
+      for (const Term& term : terms.subspan(row.term_count)) {
         store_blocks<kStride>(Matrix2::create_product(to_vector(term.coefficient)), state, own + kSecond,
                               get_offset(term));
       }
@@ -266,11 +300,35 @@ class Smoother {
     }
   }
 
+  // The coefficient of the node's own voltage in its drop row. J is minus that times the branch's variable.
+  static double get_line_sign(const LateralConductor& conductor) { return conductor.own_term == 0 ? 1 : -1; }
+
+  // The same for a line. The map from its row's error is a rotation, so the covariance is formed after it.
+  void linearize_line(const LateralNode& node) const {
+    const LateralConductor& conductor = conductors_[node.first_conductor];
+    const Row& row = rows_[conductor.drop_row];
+    const Term* const terms = terms_ + row.first_term;
+    const grid::Tolerances& tolerances = problem_.settings.tolerances;
+    const Vector2 voltage = load_value(terms[0].variable);
+    const Vector2 current = load_value(conductor.current);
+    const auto impedance = std::bit_cast<Vector2>(terms[2].coefficient);
+    const double resistance_error = impedance[0] * tolerances[grid::Tolerance::kResistance];
+    const Vector2 drop = multiply_complex(current, impedance);
+    const Matrix2 map = Matrix2::create_product(invert_conjugate(voltage));
+    const Matrix2 covariance =
+        (map.scale_columns(row.total_variance) * map.transpose()) +
+        compute_impedance_shape(drop, row.error_sizes[0] * square(tolerances[row.error_classes[0]]));
+    const Vector2 sum = (voltage - load_value(terms[1].variable)) + (drop + (current * resistance_error));
+    const Vector2 residual = ((map * row.get_target()) - sum) * get_line_sign(conductor);
+    store_state(-covariance, Matrix2::create_product(-impedance - Vector2{resistance_error, 0}).transpose(), Matrix2{},
+                Matrix2::create_from_columns(residual, Vector2{}).entries, branches_ + node.offset);
+  }
+
   void add_voltage_rows() const {
     for (auto* input = voltages_; const VoltageEntry& entry : laterals_.voltage_rows) {
       const Row& row = rows_[entry.index];
-      const Linearization voltage = linearize_voltage(row, values_[problem_.get_terms(row)[0].variable]);
-      const Matrix2 weighted = voltage.by_voltage.transpose() * Matrix2::create_diagonal(1 / row.total_variance);
+      const Linearization voltage = linearize_voltage(row, values_[terms_[row.first_term].variable]);
+      const Matrix2 weighted = voltage.by_voltage.transpose().scale_columns(1 / row.total_variance);
       add_block(weighted * voltage.by_voltage, states_ + entry.block_offset, entry.stride);
       add_vector(weighted * voltage.residual, states_ + entry.vector_offset);
       *input++ = {voltage.by_voltage, voltage.residual};
@@ -400,6 +458,11 @@ class Smoother {
   void visit_parent_entries(const LateralNode& node, const Visitor& visit) const {
     constexpr std::size_t kStride = Kernel<kCount>::kStride;
     const LateralNode& parent = laterals_.nodes[node.parent];
+    if (kCount == 1 && parent.conductor_count == 1) {
+      const std::size_t offset = parent.offset;
+      return visit_unrolled<kUnknownsPerConductor + 1>(
+          [&](std::size_t row) { visit(row * kStride, offset + (row * kStride)); });
+    }
     const std::size_t stride = parent.get_stride();
     std::array<std::size_t, kCount> offsets{};
     for (std::size_t slot = 0; slot < kCount; ++slot)
@@ -519,11 +582,12 @@ class Smoother {
     (Row::load(input + kVector) + Row::load(gain + kVector)).store(product + kVector);
     Own::multiply_vector(product + kVector, gain).store(bus + kVector);
     (Row::load(message + kVector) - Own::multiply_vector(input + kVector, message)).store(branch + kVector);
-    const LateralConductor* const conductors = &laterals_.conductors[node.first_conductor];
+    const LateralConductor* const conductors = conductors_ + node.first_conductor;
     for (std::size_t slot = 0; slot < kCount; ++slot) {
+      const Vector2 step = load_vector(branch + kVector + (kUnknownsPerConductor * slot) + kSecond);
       posterior.steps[conductors[slot].current] =
-          to_vector(current_factors_[node.first_conductor + slot] *
-                    to_complex(load_vector(branch + kVector + (kUnknownsPerConductor * slot) + kSecond)));
+          is_line<kCount>(node) ? step * -get_line_sign(conductors[slot])
+                                : multiply_complex(step, to_vector(current_factors_[node.first_conductor + slot]));
     }
     if (detail == Detail::kFaultTests && node.coupling == kNoIndex) return;
     Own::multiply_matrices({input, kStride}, message, [&](std::size_t index, const Row& row) {
@@ -531,6 +595,7 @@ class Smoother {
     });
     Own::multiply_matrices({message, kStride}, product,
                            [&](std::size_t index, const Row& row) { row.store(branch + (index * kStride)); });
+    if (is_line<kCount>(node)) return report_line(node, branch, posterior);
     if (node.coupling != kNoIndex) solve_flows(node, posterior);
     for (std::size_t slot = 0; slot < kCount; ++slot) {
       const double* const block = branch + (kUnknownsPerConductor * slot * (kStride + 1));
@@ -540,6 +605,17 @@ class Smoother {
           Matrix2::create_product(to_vector(current_factors_[node.first_conductor + slot]))
               .transform_covariance(load_block(block + (kSecond * (kStride + 1)), kStride));
     }
+  }
+
+  void report_line(const LateralNode& node, const double* branch, Posterior& posterior) const {
+    constexpr std::size_t kStride = kUnknownsPerConductor;
+    const LateralConductor& conductor = conductors_[node.first_conductor];
+    const Vector2 voltage = load_value(terms_[rows_[conductor.drop_row].first_term].variable);
+    const Matrix2 inverse_map = Matrix2::create_product(conjugate_vector(voltage) * get_line_sign(conductor));
+    const Matrix2 response = inverse_map * -load_block(branches_ + node.offset, kStride);
+    posterior.rows[conductor.drop_row] = RowError{response * inverse_map.transpose(), response}.compute_statistics(
+        load_block(branch, kStride), load_vector(branch + (kStride * kStride)));
+    posterior.covariances[conductor.current] = load_block(branch + (kSecond * (kStride + 1)), kStride);
   }
 
   // Requires P K N - 1 in kRemainder, and the branch's state in kBranch, from which it removes the shear.
@@ -585,7 +661,7 @@ class Smoother {
   void report_bus(const LateralNode& node, Posterior& posterior) const {
     constexpr std::size_t kStride = Kernel<kCount>::kStride;
     for (std::size_t slot = 0; slot < kCount; ++slot) {
-      const LateralConductor& conductor = laterals_.conductors[node.first_conductor + slot];
+      const LateralConductor& conductor = conductors_[node.first_conductor + slot];
       const double* const block = states_ + node.offset + (kUnknownsPerConductor * slot * (kStride + 1));
       const double* const vector = states_ + node.offset + (kUnknownsPerConductor * ((kCount * kStride) + slot));
       posterior.steps[conductor.voltage] = load_vector(vector);
@@ -600,7 +676,9 @@ class Smoother {
   const Laterals& laterals_;
   Workspace& workspace_;
   const Row* rows_;
+  const Term* terms_;
   const Complex* values_;
+  const LateralConductor* conductors_;
   double* states_;
   double* branches_;
   double* gains_;

@@ -30,7 +30,7 @@ void solve_laterals(const Problem& problem, const Partition& partition, Detail d
 
 // Returns the map from an error of the power of a balance to that of its current.
 inline Matrix2 get_current_map(Complex voltage) {
-  return Matrix2::create_conjugate_product(to_vector(voltage) * (1 / compute_squared_magnitude(voltage)));
+  return Matrix2::create_conjugate_product(invert_conjugate(to_vector(voltage)));
 }
 
 }  // namespace gridse::estimation

@@ -19,6 +19,7 @@ class LateralFinder {
       : problem_(problem), is_pinned_(std::move(is_pinned)), usages_(problem.variables.size()) {
     group_conductors();
     std::vector<std::pair<Index, Index>> drops;
+    drops.reserve(usages_.size());
     for (Index index = 0; index < problem.rows.size(); ++index) {
       if (!is_included[index] || problem.rows[index].kind != RowKind::kDrop) continue;
       const auto terms = problem.get_terms(problem.rows[index]);
@@ -29,6 +30,7 @@ class LateralFinder {
     }
     drops_ = Incidence<Index>(usages_.size(), drops);
     std::vector<std::pair<Index, Index>> observations;
+    observations.reserve(usages_.size() / 2);
     for (Index index = 0; index < problem.rows.size(); ++index) {
       if (!is_included[index]) continue;
       const Row& row = problem.rows[index];
@@ -56,6 +58,7 @@ class LateralFinder {
     laterals_.slots.reserve(usages_.size());
     for (const Usage& usage : usages_) laterals_.slots.push_back(usage.slot);
     for (Index index = 0; index < laterals_.nodes.size(); ++index) take_rows(index, is_included);
+    laterals_.shrink_to_fit();
     return std::move(laterals_);
   }
 
@@ -212,7 +215,10 @@ class LateralFinder {
   // Returns false if it has to be repeated, because a junction turned out too wide.
   bool peel_leaves() {
     laterals_ = {};
+    laterals_.nodes.reserve(usages_.size() / 2);
+    laterals_.conductors.reserve(usages_.size() / 2);
     std::vector<Index> queue;
+    queue.reserve(usages_.size() / 2);
     for (Index index = 0; Usage & usage : usages_) {
       usage.is_peeled = false;
       usage.position = kNoIndex;
@@ -258,6 +264,8 @@ class LateralFinder {
       const LateralConductor& first = laterals_.get_conductors(node)[0];
       node.is_terminal = index < laterals_.inner_count && first.own_term == 0 &&
                          problem_.variables[first.current].kind == VariableKind::kTerminalCurrent;
+      node.is_line = index < laterals_.inner_count && !node.is_terminal && node.conductor_count == 1 &&
+                     !problem_.rows[first.drop_row].is_neutral;
       return;
     }
     node.coupling = laterals_.couplings.size();

@@ -38,6 +38,8 @@ struct LateralNode {
   std::uint8_t conductor_count = 0;
   // An uncoupled terminal. Its drop is exact and has no impedance, so B is 0.
   bool is_terminal = false;
+  // Any other uncoupled node with one conductor that is no neutral.
+  bool is_line = false;
 
   [[nodiscard]] std::size_t get_size() const { return kUnknownsPerConductor * conductor_count; }
   [[nodiscard]] std::size_t get_stride() const { return get_row_stride(get_size()); }
@@ -81,6 +83,7 @@ struct Laterals {
     return {flow_rows.data() + coupling.first_flow_row, coupling.end_flow_row - coupling.first_flow_row};
   }
 
+  void shrink_to_fit() { shrink_arrays(nodes, conductors, couplings, flow_rows, voltage_rows); }
   void prefetch_data(Prefetch mode) const {
     prefetch_arrays(mode, nodes, conductors, slots, couplings, flow_rows, voltage_rows);
   }

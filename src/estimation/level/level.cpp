@@ -57,15 +57,16 @@ void score_tolerances(const Problem& problem, const Row& row, const Prediction& 
 }
 
 // `verdict` has its initial state.
-void judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics, Verdict& verdict) {
+void judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics, Verdict& __restrict verdict) {
   // A missing observation and the drop of a terminal have nothing to report.
   if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return;
   const Vector2 estimate = row.get_target() - statistics.residual;
   const Matrix2 covariance = problem.compute_covariance(row);
   const Matrix2 weight = row.kind == RowKind::kDrop ? covariance.invert() : problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
-  const Prediction prediction = predict_row(statistics, weight);
-  const Matrix2 remainder = Matrix2::create_identity() - statistics.covariance * weight;
+  const Matrix2 leverage = statistics.covariance * weight;
+  const Prediction prediction = remove_leverage(statistics, leverage);
+  const Matrix2 remainder = Matrix2::create_identity() - leverage;
   const double chi_square = sum_entries(multiplier * prediction.error);
   verdict.estimate = {estimate[0], estimate[1]};
   verdict.is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected();
@@ -96,9 +97,9 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
 
 // For a level that has a prior. A higher one did not know of that when it rejected a row that keeps its weight.
 void withdraw_late_rejections(const Problem& problem, std::span<Verdict> verdicts) {
-  for (std::size_t index = 0; Verdict & verdict : verdicts) {
-    if (problem.rows[index++].kind != RowKind::kInjection || !verdict.is_rejected || verdict.fault_probability >= 0.5)
-      continue;
+  for (const Row& row : problem.select_rows(RowKind::kInjection)) {
+    Verdict& verdict = verdicts[&row - problem.rows.data()];
+    if (row.kind != RowKind::kInjection || !verdict.is_rejected || verdict.fault_probability >= 0.5) continue;
     verdict.is_rejected = false;
     verdict.is_used = true;
   }
@@ -112,9 +113,9 @@ void reject_overruled_injection(const Problem& problem, const Posterior& posteri
     return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));
   };
   std::pair<double, Index> best{1, kNoIndex};
-  for (Index index = 0; index < verdicts.size(); ++index) {
-    const Row& row = problem.rows[index];
+  for (const Row& row : problem.select_rows(RowKind::kInjection)) {
     if (row.kind != RowKind::kInjection) continue;
+    const Index index = &row - problem.rows.data();
     // Beside a prior, a reading that seems redundant may still decide a status.
     if (row.is_rejected() || !row.is_delivered(0) || !row.is_delivered(1))
       return withdraw_late_rejections(problem, verdicts);
@@ -143,13 +144,17 @@ void judge_rows(const Problem& problem, const Posterior& posterior, std::span<co
   solution.verdicts.resize(problem.rows.size());
   run_vectorized<4>([&]<std::size_t>() {
     auto deferred = deferred_verdicts.begin();
-    for (std::size_t index = 0; index < problem.rows.size(); ++index) {
-      const Row& row = problem.rows[index];
-      Verdict& verdict = solution.verdicts[index];
-      prefetch_queue.request_lines();
+    Verdict* const verdicts = solution.verdicts.data();
+    for (const Row& row : problem.rows) {
+      const std::size_t index = &row - problem.rows.data();
+      Verdict& verdict = verdicts[index];
+      if (index % 2 == 0) prefetch_queue.request_lines();
       if (row.is_deferred) {
         verdict = *deferred++;
         verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
+      } else if (row.kind == RowKind::kDrop) {
+        // As a separate call, it is compiled without the cases of the other kinds.
+        judge_row(problem, row, posterior.rows[index], verdict);
       } else {
         judge_row(problem, row, posterior.rows[index], verdict);
         if (row.load_factor == kNoIndex) continue;
@@ -351,8 +356,7 @@ void mark_nonlinear_steps(const Problem& problem, const Partition& partition, co
     variables[problem.get_terms(row)[2].variable].contradiction_count += kSwitchContradictionCount;
     is_nonlinear[problem.get_fragment(row)] |= shifts_level || problem.settings.is_plain;
   }
-  const bool is_isolated_zone =
-      problem.children.empty() && std::ranges::count(problem.rows, RowKind::kBoundary, &Row::kind) == 0;
+  const bool is_isolated_zone = problem.children.empty() && !problem.has_row(RowKind::kBoundary);
   for (Index index = 0; index < variables.size() && (is_isolated_zone || problem.settings.is_plain); ++index) {
     const Variable& variable = problem.variables[index];
     if (variable.is_voltage() && variable.kind != VariableKind::kNeutralVoltage &&
@@ -407,7 +411,7 @@ void turn_variables(std::span<const Complex> rotors, std::span<VariableSolution>
 // Records the verdicts on the voltage readings that this level eliminates, and covers their faults.
 Problem add_voltage_evidence(Problem problem) {
   const Row* counted_row = nullptr;
-  for (Row& row : problem.rows) {
+  for (Row& row : problem.select_rows(RowKind::kVoltage)) {
     if (row.kind != RowKind::kVoltage || row.is_deferred || !row.is_delivered(0)) continue;
     BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
     if (!row.is_rejected()) {
@@ -421,7 +425,7 @@ Problem add_voltage_evidence(Problem problem) {
       evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
     }
   }
-  for (Row& row : problem.rows) {
+  for (Row& row : problem.select_rows(RowKind::kVoltage)) {
     if (row.kind == RowKind::kVoltage && !row.is_deferred && row.is_delivered(0) && !row.is_rejected() &&
         problem.settings.covers_voltage_faults) {
       const bool is_only_reading = problem.fragments[problem.get_fragment(row)].voltage_reading_count == 1;
@@ -456,9 +460,9 @@ Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
   if (problem_.is_above_feeders) return;
   std::size_t reading_count = 0;
   std::size_t rejected_count = 0;
-  for (const Row& row : problem_.rows) {
-    if (row.is_deferred || row.is_stacked || !(problem_.children.empty() ? row.is_flow() : row.is_observation()))
-      continue;
+  const RowKind first_kind = problem_.children.empty() ? RowKind::kPower : RowKind::kVoltage;
+  for (const Row& row : problem_.select_rows(first_kind, RowKind::kCurrentMagnitude)) {
+    if (row.is_deferred || row.is_stacked || row.kind < first_kind || !row.is_observation()) continue;
     ++reading_count;
     rejected_count += row.is_rejected() ? 1 : 0;
   }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "estimation/linear/scratch.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -42,17 +44,17 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
     positions_[variable] = ordered_variables_.size();
     ordered_variables_.push_back(variable);
   };
-  std::vector<bool> carries_current(problem.variables.size());  // by voltage
+  ScratchVector<std::uint8_t> carries_current(problem.variables.size());  // by voltage
   const auto conductors = partition.laterals.get_inner_conductors();
   for (const LateralConductor& conductor : conductors) {
     const Row& balance = problem.rows[conductor.balance_row];
     const Row& drop = problem.rows[conductor.drop_row];
-    const bool has_current = carries_current[conductor.voltage] || drop.is_neutral || balance.is_neutral ||
+    const bool has_current = carries_current[conductor.voltage] != 0 || drop.is_neutral || balance.is_neutral ||
                              !is_measured(balance, 0) || !is_measured(balance, 1);
     if (has_current || has_several_parents(drop)) append_variable(conductor.voltage);
     if (!has_current) continue;
     append_variable(conductor.current);
-    for (const Term& term : problem.get_all_terms(drop)) carries_current[term.variable] = true;
+    for (const Term& term : problem.get_all_terms(drop)) carries_current[term.variable] = 1;
   }
   for (const Front& front : partition.tree->fronts) {
     for (const FrontMember& member : partition.tree->get_members(front).first(front.pivot_count)) {
@@ -156,12 +158,13 @@ Observability::Observability(const Problem& problem, const Partition& partition)
   for (const Index row : partition.trunk_rows) {
     if (problem.rows[row].kind == RowKind::kDrop) add_row(problem, problem.rows[row]);
   }
+  analysis_.compact_entries();
 }
 
 void Observability::extend_null_vector(const Problem& problem, const Partition& partition,
                                        std::span<VariableSolution> variables) const {
   const std::size_t interior_count = ordered_variables_.size() - partition.get_columns().size();
-  std::vector<Residue> values(kUnknownsPerVariable * ordered_variables_.size());
+  ScratchVector<Residue> values(kUnknownsPerVariable * ordered_variables_.size());
   for (std::size_t position = 0; const Index variable : ordered_variables_) {
     std::ranges::copy(position < interior_count ? draw_pair(problem.variables[variable], Draw::kNullVector)
                                                 : variables[variable].null_entries,

@@ -12,6 +12,8 @@ namespace gridse::estimation {
 namespace {
 
 constexpr std::size_t kCachedPartitionCount = 6;
+// A pass has three lookups. Most sets of deferred rows occur in one snapshot only.
+constexpr std::size_t kIdleLookupLimit = 12;
 
 class PartitionBuilder {
  public:
@@ -163,6 +165,10 @@ class PartitionBuilder {
 
   SparsityPattern list_trunk_variables() {
     SparsityPattern pattern;
+    const std::size_t variable_count = std::ranges::count_if(usages_, &Usage::is_used);
+    pattern.block_variables.reserve(3 * variable_count, 6 * variable_count);
+    partition_.trunk_variables.reserve(variable_count);
+    partition_.trunk_rows.reserve(2 * variable_count);
     partition_.trunk_indices.resize(usages_.size(), kNoIndex);
     for (Index variable = 0; variable < usages_.size(); ++variable) {
       if (usages_[variable].is_border) partition_.border.push_back(variable);
@@ -193,8 +199,9 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
     if (variable.kind != VariableKind::kLoadFactor) break;
     key.push_back(variable.get_key());
   }
-  for (Index index = 0; index < problem.rows.size() && scope == Scope::kFactor; ++index) {
-    if (problem.rows[index].is_deferred) key.push_back((2 * index) + (problem.rows[index].is_disputed ? 1 : 0));
+  for (const Row& row : scope == Scope::kFactor ? problem.rows : std::span<const Row>()) {
+    if (row.is_deferred) [[unlikely]]
+      key.push_back((2 * (&row - problem.rows.data())) + (row.is_disputed ? 1 : 0));
   }
   key.push_back(kNoIndex);
   for (Index index = 0; index < problem.variables.size() && !problem.children.empty(); ++index) {
@@ -233,6 +240,7 @@ Partition::Partition(const Problem& problem, Scope scope) {
   if (scope == Scope::kLocal) builder.complete_roots();
   builder.analyze_trunk();
   check_tree_cost(*tree);
+  shrink_arrays(trunk_variables, trunk_rows, border);
 }
 
 double Partition::get_step_sigma(const Problem& problem, Index variable) const {
@@ -243,8 +251,9 @@ double Partition::get_step_sigma(const Problem& problem, Index variable) const {
 void PartitionCache::queue_partitions() {
   const std::scoped_lock lock(mutex_);
   for (std::size_t index = std::min<std::size_t>(entries_.size(), 3); index-- > 0;) {
-    prefetch_arrays(Prefetch::kQueued, entries_[index].first);
-    entries_[index].second->prefetch_data(Prefetch::kQueued);
+    if (lookup_count_ - entries_[index].last_lookup >= 3) continue;
+    prefetch_arrays(Prefetch::kQueued, entries_[index].key);
+    entries_[index].partition->prefetch_data(Prefetch::kQueued);
   }
 }
 
@@ -252,13 +261,14 @@ std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& pr
   thread_local std::vector<std::uint64_t> key;
   describe_structure(problem, scope, key);
   const std::scoped_lock lock(mutex_);
-  auto entry = std::ranges::find_if(entries_, [](const auto& candidate) { return candidate.first == key; });
-  if (entry == entries_.end()) {
-    if (entries_.size() == kCachedPartitionCount) entries_.pop_back();
-    entry = entries_.emplace(entries_.end(), key, std::make_shared<const Partition>(problem, scope));
-  }
+  auto entry = std::ranges::find(entries_, key, &Entry::key);
+  if (entry == entries_.end())
+    entry = entries_.insert(entries_.end(), {key, std::make_shared<const Partition>(problem, scope)});
+  entry->last_lookup = ++lookup_count_;
   std::rotate(entries_.begin(), entry, entry + 1);
-  return entries_.front().second;
+  if (entries_.size() > kCachedPartitionCount || lookup_count_ - entries_.back().last_lookup > kIdleLookupLimit)
+    entries_.pop_back();
+  return entries_.front().partition;
 }
 
 }  // namespace gridse::estimation

@@ -60,8 +60,15 @@ class PartitionCache {
   void queue_partitions();
 
  private:
+  struct Entry {
+    std::vector<std::uint64_t> key;
+    std::shared_ptr<const Partition> partition;
+    std::size_t last_lookup = 0;
+  };
+
   std::mutex mutex_;
-  std::vector<std::pair<std::vector<std::uint64_t>, std::shared_ptr<const Partition>>> entries_;  // newest first
+  std::vector<Entry> entries_;  // newest first
+  std::size_t lookup_count_ = 0;
 };
 
 }  // namespace gridse::estimation

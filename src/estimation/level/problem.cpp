@@ -1,15 +1,20 @@
 #include "estimation/level/problem.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "estimation/linear/incidence.h"
+#include "estimation/linear/scratch.h"
 #include "estimation/median.h"
 
 namespace gridse::estimation {
 namespace {
 
 void merge_variables(Problem& problem) {
-  boost::unordered_flat_map<std::uint64_t, Index> indices;
+  std::size_t variable_count = 0;
+  for (const Child& child : problem.children) variable_count += child.factor->variables.size();
+  boost::unordered_flat_map<std::uint64_t, Index> indices(variable_count);
+  problem.variables.reserve(variable_count);
   for (Child& child : problem.children) {
     child.variables.reserve(child.factor->variables.size());
     for (const Variable& variable : child.factor->variables) {
@@ -60,12 +65,18 @@ std::vector<int> count_boundary_sides(const Problem& problem) {
 void merge_rows(Problem& problem) {
   const std::vector<int> side_counts = count_boundary_sides(problem);
   std::size_t row_count = 0;
-  for (const Child& child : problem.children) row_count += child.factor->rows.size();
+  std::size_t term_count = 0;
+  for (const Child& child : problem.children) {
+    row_count += child.factor->rows.size();
+    term_count += child.factor->terms.size();
+  }
   const auto terms = std::make_shared<std::vector<Term>>();
   problem.terms = terms;
+  terms->reserve(term_count);
   problem.rows.reserve(row_count);
   std::vector<Index> shared_rows(problem.variables.size(), kNoIndex);
   for (Child& child : problem.children) {
+    child.rows.reserve(child.factor->rows.size());
     for (const Row& row : child.factor->rows) {
       const Index current = get_current(child, row);
       Index& index = child.rows.emplace_back(row.kind >= RowKind::kDrop ? shared_rows[current] : kNoIndex);
@@ -103,6 +114,8 @@ class FragmentTracer {
  public:
   explicit FragmentTracer(Problem& problem) : problem_(problem) {
     std::vector<std::pair<Index, Member>> members;
+    members.reserve(2 * problem.variables.size());
+    queue_.reserve(problem.variables.size());
     for (const Child& child : problem.children) {
       for (Index position = 0; position < child.variables.size(); ++position) {
         const auto part = static_cast<Index>(is_visited_.size() + child.factor->variables[position].fragment);
@@ -210,7 +223,7 @@ void detach_disputed_flow(Row& flow, BorderFactor& factor) {
 
 Problem stack_factors(std::span<const BorderFactor* const> factors) {
   Problem problem;
-
+  problem.children.reserve(factors.size());
   for (const BorderFactor* factor : factors) {
     problem.children.push_back({factor});
     if (!factor->variables.empty()) problem.settings = factor->settings;
@@ -227,18 +240,25 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
   BorderFactor factor{.settings = problem.settings,
                       .fragments = problem.fragments,
                       .loaded_open_branch_ids = problem.loaded_open_branch_ids};
-  UninitializedVector<Index> positions(problem.variables.size());
+  ScratchBuffer<Index> positions(problem.variables.size());
   factor.variables.reserve(variables.size());
   factor.values.reserve(variables.size());
-  factor.rows.reserve(variables.size());
-  factor.terms.reserve(2 * variables.size());
   for (const Index variable : variables) {
     positions[variable] = factor.variables.size();
     factor.variables.emplace_back(problem.variables[variable]).is_anchor &= problem.children.empty();
     factor.values.push_back(problem.values[variable]);
   }
+  boost::container::small_vector<std::reference_wrapper<const Row>, 64> deferred_rows;
+  std::size_t term_count = 0;
   for (const Row& row : problem.rows) {
-    if (!row.is_deferred) continue;
+    if (!row.is_deferred) [[likely]]
+      continue;
+    deferred_rows.emplace_back(row);
+    term_count += problem.get_all_terms(row).size();
+  }
+  factor.rows.reserve(deferred_rows.size());
+  factor.terms.reserve(term_count);
+  for (const Row& row : deferred_rows) {
     Row& copy = factor.rows.emplace_back(row);
     copy.first_term = factor.terms.size();
     copy.is_stacked = false;

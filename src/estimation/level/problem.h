@@ -2,6 +2,8 @@
 
 // What one level of the pass solves: its own rows, and the factors of the levels below it.
 
+#include <optional>
+
 #include "estimation/border_factor.h"
 #include "estimation/error_model/constants.h"
 
@@ -34,6 +36,7 @@ struct Problem {
   // Empty, or by variable: the standard deviation of the prior of a tie's current around 0, or 0 if it has none.
   std::vector<double> tie_sigmas;
   std::vector<Row> rows;
+  std::optional<RowOffsets> first_rows;  // of a zone, without the rows of its load factors, which are last
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;
   std::vector<PriorInjection> prior_injections;
@@ -46,6 +49,26 @@ struct Problem {
   bool is_tree_node = false;
   bool is_above_feeders = false;  // a group, a node of that tree, or the root
 
+  // Returns rows that include all of the kinds from `first` to `last`. The flows must be selected together.
+  [[nodiscard]] std::span<const Row> select_rows(RowKind first, RowKind last) const {
+    const auto [begin, end] = find_row_range(first, last);
+    return {rows.data() + begin, rows.data() + end};
+  }
+  [[nodiscard]] std::span<Row> select_rows(RowKind first, RowKind last) {
+    const auto [begin, end] = find_row_range(first, last);
+    return {rows.data() + begin, rows.data() + end};
+  }
+  [[nodiscard]] std::span<const Row> select_rows(RowKind kind) const { return select_rows(kind, kind); }
+  [[nodiscard]] std::span<Row> select_rows(RowKind kind) { return select_rows(kind, kind); }
+  [[nodiscard]] std::pair<std::size_t, std::size_t> find_row_range(RowKind first, RowKind last) const {
+    if (!first_rows) return {0, rows.size()};
+    return {(*first_rows)[static_cast<std::size_t>(first)],
+            last >= RowKind::kLoadFactor ? rows.size() : (*first_rows)[static_cast<std::size_t>(last) + 1]};
+  }
+  [[nodiscard]] bool has_row(RowKind kind) const {
+    return std::ranges::any_of(select_rows(kind), [&](const Row& row) { return row.kind == kind; });
+  }
+
   [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
     return {terms->data() + row.first_term, row.term_count};
   }
@@ -54,7 +77,7 @@ struct Problem {
   [[nodiscard]] Complex compute_nominal_injection(const Row& row) const {
     return to_complex(row.get_target()) - std::conj(get_terms(row)[0].coefficient);
   }
-  [[nodiscard]] bool has_load_factor() const { return std::ranges::count(rows, RowKind::kLoadFactor, &Row::kind) > 0; }
+  [[nodiscard]] bool has_load_factor() const { return has_row(RowKind::kLoadFactor); }
   [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
 
   [[nodiscard]] Linearization linearize(const Row& row) const {

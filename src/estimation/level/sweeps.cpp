@@ -27,9 +27,9 @@ struct Boundaries {
 };
 
 // By fragment.
-std::vector<Boundaries> count_boundaries(const Problem& problem) {
-  std::vector<Boundaries> boundaries(problem.fragments.size());
-  for (const Row& row : problem.rows) {
+boost::container::small_vector<Boundaries, 4> count_boundaries(const Problem& problem) {
+  boost::container::small_vector<Boundaries, 4> boundaries(problem.fragments.size());
+  for (const Row& row : problem.select_rows(RowKind::kBoundary)) {
     // The wires of one branch count once.
     if (row.kind != RowKind::kBoundary || problem.variables[problem.get_terms(row).back().variable].conductor > 1)
       continue;
@@ -60,37 +60,46 @@ struct Relaxation {
   }
 };
 
+struct CommonStep {
+  std::array<Vector2, 2> ratios;  // of the step to the value: of a current, and of a voltage
+  Vector2 rotor;
+};
+
 // Takes as much of the step as a linearization can be trusted for. Returns the largest relative change of a voltage.
 // A common rotation is applied exactly, and does not count. A fragment without a voltage reading keeps its voltage
 // level and takes only the new powers, because its measured losses give a worse level than the start point.
 double apply_step(Problem& problem, std::span<const Index> roots, Posterior& posterior, Relaxation& relaxation) {
-  boost::container::small_vector<std::pair<Complex, Complex>, 4> common_steps;  // each with its rotor
+  boost::container::small_vector<CommonStep, 4> common_steps;
   for (const Index root : roots) {
     Complex common_step = to_complex(posterior.steps[root]) / problem.values[root];
     if (problem.fragments[common_steps.size()].has_voltage_reading) common_step.real(0);
-    common_steps.emplace_back(common_step, create_rotor(common_step.imag()));
+    common_steps.push_back(
+        {{to_vector(-std::conj(common_step)), to_vector(common_step)}, to_vector(create_rotor(common_step.imag()))});
   }
   double largest_square = 0;
   double square_sum = 0;
-  for (std::size_t index = 0; index < problem.values.size(); ++index) {
-    if (problem.variables[index].kind == VariableKind::kLoadFactor) continue;
-    const Complex common_step = common_steps[problem.variables[index].fragment].first;
-    posterior.steps[index] -= to_vector(
-        problem.values[index] * (problem.variables[index].is_voltage() ? common_step : -std::conj(common_step)));
-    const double step_square = sum_entries(posterior.steps[index] * posterior.steps[index]);
-    const double value_square = compute_squared_magnitude(problem.values[index]);
+  const std::span variables(problem.variables);
+  Complex* const values = problem.values.data();
+  Vector2* const steps = posterior.steps.data();
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    const Variable& variable = variables[index];
+    if (variable.kind == VariableKind::kLoadFactor) continue;
+    const auto value = std::bit_cast<Vector2>(values[index]);
+    steps[index] -= multiply_complex(value, common_steps[variable.fragment].ratios[variable.is_voltage() ? 1 : 0]);
+    const double step_square = sum_entries(steps[index] * steps[index]);
     square_sum += step_square;
-    if (problem.variables[index].is_voltage() && step_square > largest_square * value_square)
-      largest_square = step_square / value_square;
+    if (variable.is_voltage() && step_square > largest_square * sum_entries(value * value)) [[unlikely]]
+      largest_square = step_square / sum_entries(value * value);
   }
   if (!std::isfinite(square_sum)) return 0;
   const double distance = std::sqrt(largest_square);
   relaxation.update_factor(problem, posterior.steps);
   const double scale = relaxation.factor = std::min(relaxation.factor, 2 * kNonlinearStep / distance);
-  for (std::size_t index = 0; index < problem.values.size(); ++index) {
-    problem.values[index] += to_complex(posterior.steps[index] * scale);
-    if (problem.variables[index].kind != VariableKind::kLoadFactor)
-      problem.values[index] *= common_steps[problem.variables[index].fragment].second;
+  for (std::size_t index = 0; index < variables.size(); ++index) {
+    const Vector2 value = std::bit_cast<Vector2>(values[index]) + (steps[index] * scale);
+    values[index] = to_complex(variables[index].kind == VariableKind::kLoadFactor
+                                   ? value
+                                   : multiply_complex(value, common_steps[variables[index].fragment].rotor));
   }
   return distance;
 }
@@ -238,7 +247,9 @@ void prepare_observation(const Problem& problem, bool keeps_rejection, Row& row)
   // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
   // another, yet the flows at the two ends of a wrong tie can confirm each other.
   const Vector2 suspected_variance = row.is_rejected() && keeps_rejection ? row.fault_variance / 9 : Vector2{};
-  reset_row(row, problem.linearize(row).residual);
+  reset_row(row, row.kind == RowKind::kVoltage
+                     ? linearize_voltage(row, problem.values[problem.get_terms(row)[0].variable]).residual
+                     : problem.linearize(row).residual);
   row.total_variance += suspected_variance;
   // A magnitude is linearized along its current, so the other rows must find the direction of that first.
   if (row.kind == RowKind::kCurrentMagnitude && !problem.settings.is_repetition)
@@ -308,22 +319,23 @@ void exempt_determined_ties(Problem& problem) {
   }
 }
 
-// Defers no other row. Returns by variable whether it is the current of such a row.
-std::vector<bool> defer_boundary_rows(Problem& problem) {
-  std::vector<bool> is_boundary_current(problem.variables.size());
-  for (Row& row : problem.rows) {
-    row.is_deferred = row.kind == RowKind::kBoundary;
-    if (row.is_deferred) is_boundary_current[problem.get_terms(row).back().variable] = true;
+// Returns by variable whether it is the current of a boundary row.
+ScratchVector<std::uint8_t> mark_boundary_currents(const Problem& problem) {
+  ScratchVector<std::uint8_t> is_boundary_current(problem.variables.size());
+  for (const Row& row : problem.select_rows(RowKind::kBoundary)) {
+    if (row.kind == RowKind::kBoundary) is_boundary_current[problem.get_terms(row).back().variable] = 1;
   }
   return is_boundary_current;
 }
 
 void defer_phasors_without_frame(Problem& problem) {
   mark_frames(problem);
-  for (Row& row : problem.rows) {
+  for (Row& row : problem.select_rows(RowKind::kUnbalance)) {
     // Its weight depends on whether any level has a phasor.
     if (row.kind == RowKind::kUnbalance && problem.settings.is_plain)
       row.is_deferred |= !problem.fragments[problem.get_fragment(row)].has_phasor;
+  }
+  for (Row& row : problem.select_rows(RowKind::kVoltage, RowKind::kCurrentMagnitude)) {
     if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
       row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
   }
@@ -332,7 +344,7 @@ void defer_phasors_without_frame(Problem& problem) {
 // Marks the anchor (rows/anchors.h) of each fragment that a flow can cross. The unknown flows widen each magnitude with
 // its distance from the voltage readings, so the most precise one is their center.
 void select_anchors(Problem& problem, const LinearSystem& system, Posterior& posterior) {
-  const std::vector<Boundaries> boundaries = count_boundaries(problem);
+  const auto boundaries = count_boundaries(problem);
   std::vector<Index> candidates;
   for (const Child& child : problem.children) {
     std::ranges::copy_if(child.get_columns(), std::back_inserter(candidates), [&](Index index) {
@@ -390,7 +402,9 @@ void prepare_sweeps(Problem& problem) {
   // A zone knows only its own part of a load factor's effect, so its feeder decides anew between the factor and a
   // sensor.
   const bool keeps_rejections = problem.is_above_feeders || problem.children.empty() || !problem.has_load_factor();
-  for (Row& row : problem.rows) {
+  // The other rows of a zone already have their first weights.
+  const RowKind last_kind = problem.settings.is_plain ? RowKind::kUnbalance : RowKind::kCurrentMagnitude;
+  for (Row& row : problem.select_rows(RowKind::kVoltage, last_kind)) {
     if (row.is_observation()) {
       prepare_observation(problem, keeps_rejections, row);
     } else if (!problem.children.empty()) {
@@ -446,7 +460,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
 }
 
 void mark_frames(Problem& problem) {
-  for (const Row& row : problem.rows) {
+  for (const Row& row : problem.select_rows(RowKind::kVoltage)) {
     if (row.kind != RowKind::kVoltage || row.is_weightless() || row.is_deferred || row.is_rejected()) continue;
     Fragment& fragment = problem.fragments[problem.get_fragment(row)];
     fragment.has_level = true;
@@ -455,20 +469,27 @@ void mark_frames(Problem& problem) {
 }
 
 void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit) {
-  const std::vector<bool> is_boundary_current = defer_boundary_rows(problem);
-  const std::vector<Boundaries> boundaries = count_boundaries(problem);
+  const auto is_boundary_current = mark_boundary_currents(problem);
+  const auto has_boundary_current = [&, terms = problem.terms->data()](const Row& row) {
+    return is_boundary_current[terms[row.first_term + row.term_count - 1].variable] != 0;
+  };
+  const auto boundaries = count_boundaries(problem);
   const bool defers_factor = !problem.is_above_feeders && problem.has_load_factor();
   const bool defers_rejections = problem.children.empty() && defers_factor;
   std::vector<Row*> candidates;
+  candidates.reserve(problem.rows.size() / 2);
   for (Row& row : problem.rows) {
-    // The readings that can show the error of a feeder's load factor include those of its substation.
-    if (row.kind == RowKind::kLoadFactor) row.is_deferred = defers_factor;
-    if (defers_rejections && row.is_flow() && is_revocable_rejection(row))
-      row.is_deferred = boundaries[problem.get_fragment(row)].count > 0;
-    if (row.kind == RowKind::kDrop) row.is_deferred = is_boundary_current[problem.get_terms(row).back().variable];
-    if (row.is_observation() && is_boundary_current[problem.get_terms(row).back().variable]) {
+    if (row.kind == RowKind::kDrop) {
+      row.is_deferred = has_boundary_current(row);
+    } else if (!row.is_flow()) {
+      // The readings that can show the error of a feeder's load factor include those of its substation.
+      row.is_deferred = row.kind == RowKind::kBoundary || (row.kind == RowKind::kLoadFactor && defers_factor);
+    } else if (has_boundary_current(row)) {
       row.is_deferred = is_refutable(row);
       row.is_disputed = is_revocable_rejection(row) && row.is_checked && !problem.children.empty();
+    } else {
+      row.is_deferred =
+          defers_rejections && is_revocable_rejection(row) && boundaries[problem.get_fragment(row)].count > 0;
     }
     if (!row.is_deferred && is_undecided(row)) candidates.push_back(&row);
   }
@@ -483,6 +504,7 @@ void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit)
     row->is_deferred = (defers_factor && is_voltage_reading(*row)) ||
                        is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
+  std::erase_if(candidates, [](const Row* row) { return !row->is_deferred; });
   limit_deferred_pseudo_voltages(problem, candidates);
   limit_deferred_taps(problem, candidates);
   limit_deferred_readings(problem, candidates);

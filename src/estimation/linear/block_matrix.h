@@ -12,24 +12,24 @@ namespace gridse::estimation {
 // Returns the distance between two rows of `column_count` doubles.
 constexpr std::size_t get_row_stride(std::size_t column_count) { return column_count > 8 ? 16 : column_count; }
 
-// Returns the 2 by 2 block whose first entry is `entries`.
-inline Matrix2 load_block(const double* entries, std::size_t stride) {
-  return Matrix2::create_from_columns(Panel<2, 2>::load(entries).lanes, Panel<2, 2>::load(entries + stride).lanes)
-      .transpose();
-}
-
-inline void store_block(const Matrix2& block, double* entries, std::size_t stride) {
-  Panel<2, 2>{{block(0, 0), block(0, 1)}}.store(entries);
-  Panel<2, 2>{{block(1, 0), block(1, 1)}}.store(entries + stride);
-}
-
-inline void add_block(const Matrix2& block, double* entries, std::size_t stride) {
-  store_block(load_block(entries, stride) + block, entries, stride);
-}
-
 inline Vector2 load_vector(const double* entries) { return Panel<2, 2>::load(entries).lanes; }
 inline void store_vector(Vector2 vector, double* entries) { Panel<2, 2>{vector}.store(entries); }
 inline void add_vector(Vector2 vector, double* entries) { store_vector(load_vector(entries) + vector, entries); }
+
+// Returns the 2 by 2 block whose first entry is `entries`.
+inline Matrix2 load_block(const double* entries, std::size_t stride) {
+  return Matrix2::create_from_columns(load_vector(entries), load_vector(entries + stride)).transpose();
+}
+
+inline void store_block(const Matrix2& block, double* entries, std::size_t stride) {
+  store_vector(block.get_row(0), entries);
+  store_vector(block.get_row(1), entries + stride);
+}
+
+inline void add_block(const Matrix2& block, double* entries, std::size_t stride) {
+  add_vector(block.get_row(0), entries);
+  add_vector(block.get_row(1), entries + stride);
+}
 
 // The left operand of a product, in any layout.
 struct StridedMatrix {
@@ -90,8 +90,21 @@ struct BlockKernel {
   // Writes the product of the square `matrix` and the column `vector`.
   static void multiply_column(const double* matrix, const double* vector, double* product) {
     using Quad = Panel<std::min<std::size_t>(kLaneCount, 4), 4>;
-    for (std::size_t row = 0; row < kSize; ++row)
-      product[row] = multiply_vectors<Quad>(matrix + (row * kStride), vector, kSize);
+    // Returns the sums of the row's even and of its odd products.
+    const auto sum_products = [&](std::size_t row) {
+      const double* const entries = matrix + (row * kStride);
+      Quad sums = Quad::load(entries) * Quad::load(vector);
+      for (std::size_t first = 4; first < kSize; first += 4)
+        sums = sums + Quad::load(entries + first) * Quad::load(vector + first);
+      const auto halves = std::bit_cast<std::array<Vector2, 2>>(sums);
+      return halves[0] + halves[1];
+    };
+    for (std::size_t row = 0; row < kSize; row += 2) {
+      const Vector2 first = sum_products(row);
+      const Vector2 second = sum_products(row + 1);
+      store_vector(__builtin_shufflevector(first, second, 0, 2) + __builtin_shufflevector(first, second, 1, 3),
+                   product + row);
+    }
   }
 
   static Row load_unit_row(std::size_t column) { return Row::load(&kUnitWindow[kSize - column]); }

@@ -229,18 +229,24 @@ class WideFront {
       const Conditional<double> conditional{&conditionals[pivot.conditional_offset]};
       const auto real = take_pivot_row(pivot.column, conditional.get_error_sigmas()[0]);
       const auto imaginary = take_pivot_row(pivot.column + 1, conditional.get_error_sigmas()[1]);
-      const auto load_column = [&](std::size_t column) {
+      // Returns the scaled entries of the two rows in an even column and in the next.
+      const auto load_columns = [&](std::size_t column) {
         const std::size_t offset = matrix_->get_offset(column);
-        return Pair{{real.first == nullptr ? 0 : real.first[offset],
-                     imaginary.first == nullptr ? 0 : imaginary.first[offset]}} *
-               Pair{{real.second, imaginary.second}};
+        const auto first = real.first == nullptr ? Pair() : Pair::load(real.first + offset) * real.second;
+        const auto second =
+            imaginary.first == nullptr ? Pair() : Pair::load(imaginary.first + offset) * imaginary.second;
+        return std::array{Pair{__builtin_shufflevector(first.lanes, second.lanes, 0, 2)},
+                          Pair{__builtin_shufflevector(first.lanes, second.lanes, 1, 3)}};
       };
-      load_column(unknown_count_).store(conditional.get_right_sides());
-      conditional.get_imaginary_coefficient() = load_column(pivot.column + 1).lanes[0];
+      load_columns(unknown_count_)[0].store(conditional.get_right_sides());
+      conditional.get_imaginary_coefficient() = load_columns(pivot.column)[1].lanes[0];
       double* target = conditional.get_coefficients(0);
-      for (std::size_t column = pivot.column + kUnknownsPerVariable; column < unknown_count_; ++column) {
-        load_column(column).store(target);
-        target += kUnknownsPerVariable;
+      for (std::size_t column = pivot.column + kUnknownsPerVariable; column < unknown_count_;
+           column += kUnknownsPerVariable) {
+        for (const Pair& entries : load_columns(column)) {
+          entries.store(target);
+          target += kUnknownsPerVariable;
+        }
       }
     }
   }
@@ -299,7 +305,10 @@ class WideFront {
     for (std::size_t row = 0; row < block.row_count; ++row) {
       Index first = front_->member_count;
       for (const double* entries = block[row]; const Index position : positions) {
-        first = std::min(first, std::abs(entries[0]) + std::abs(entries[1]) == 0 ? first : position);
+        // The shift removes the signs.
+        const bool is_zero =
+            (std::bit_cast<std::uint64_t>(entries[0]) | std::bit_cast<std::uint64_t>(entries[1])) << 1U == 0;
+        first = std::min(first, is_zero ? first : position);
         entries += kUnknownsPerVariable;
       }
       columns.push_back(kUnknownsPerVariable * first);

@@ -39,6 +39,9 @@ void split_block(Index block, EliminationTree& tree, IndexLists& blocks) {
 // Returns the variables of the blocks and of the parts.
 IndexLists split_long_blocks(EliminationTree& tree) {
   IndexLists blocks;
+  // The ordering appends its merges.
+  blocks.reserve(2 * std::size_t{tree.pattern.block_variables.size()},
+                 2 * tree.pattern.block_variables.get_index_count());
   std::vector<Index> long_blocks;
   for (Index block = 0; block < tree.pattern.block_variables.size(); ++block) {
     const auto variables = tree.pattern.block_variables[block];
@@ -87,6 +90,8 @@ std::vector<Index> list_fronts(const MergeTree& merges, EliminationTree& tree) {
   const Index border = merges.pivots.size();
   std::vector<std::pair<Index, Index>> child_pairs;
   std::vector<std::pair<Index, Index>> pivot_pairs;
+  child_pairs.reserve(border);
+  pivot_pairs.reserve(tree.variable_count);
   for (Index merge = 0; merge < border; ++merge) {
     if (owners[merge] == merge) child_pairs.emplace_back(owners[merges.get_parent(merge)], merge);
     for (const Index variable : merges.pivots[merge]) pivot_pairs.emplace_back(owners[merge], variable);
@@ -94,6 +99,9 @@ std::vector<Index> list_fronts(const MergeTree& merges, EliminationTree& tree) {
   const Incidence<Index> children(owners.size(), child_pairs);
   const Incidence<Index> pivots(owners.size(), pivot_pairs);
   std::vector<Index> preorder;
+  preorder.reserve(child_pairs.size() + 1);
+  tree.fronts.reserve(child_pairs.size() + 1);
+  tree.members.reserve(4 * std::size_t{tree.variable_count});
   for (std::vector<Index> pending{border}; !pending.empty();) {
     preorder.push_back(pending.back());
     pending.pop_back();
@@ -201,6 +209,9 @@ void assign_blocks(const MergeTree& merges, std::span<const Index> merge_fronts,
     for (FrontMember& member : separator) member.position_in_parent = find_position(member.variable, front.parent);
   }
   std::vector<std::pair<Index, Index>> pairs;
+  pairs.reserve(merges.block_count);
+  tree.positions_in_front.reserve(merges.block_count, tree.pattern.block_variables.get_index_count());
+  tree.front_blocks.reserve(tree.fronts.size(), merges.block_count);
   for (Index block = 0; block < merges.block_count; ++block) {
     const auto variables = merges.variables[block];
     const Index front = variables.size() == 1 ? last_fronts[variables[0]] : merge_fronts[merges.parents[block]];
@@ -221,6 +232,7 @@ EliminationTree::EliminationTree(SparsityPattern sparsity)
   const MergeTree merges = order_merges(std::move(blocks), variable_count, pattern.border);
   assign_blocks(merges, list_fronts(merges, *this), *this);
   assign_storage(*this);
+  shrink_arrays(fronts, members, pattern.block_variables, pattern.border);
 }
 
 }  // namespace gridse::estimation

@@ -14,6 +14,18 @@ using Vector2 = double __attribute__((vector_size(2 * sizeof(double))));
 inline Vector2 to_vector(Complex value) { return Vector2{value.real(), value.imag()}; }
 inline Complex to_complex(Vector2 vector) { return {vector[0], vector[1]}; }
 inline double sum_entries(Vector2 vector) { return vector[0] + vector[1]; }
+inline Vector2 swap_entries(Vector2 vector) { return __builtin_shufflevector(vector, vector, 1, 0); }
+// These take a vector as a complex number.
+inline Vector2 conjugate_vector(Vector2 vector) { return vector * Vector2{1, -1}; }
+inline Vector2 multiply_by_imaginary_unit(Vector2 vector) { return swap_entries(conjugate_vector(vector)); }
+inline Vector2 multiply_complex(Vector2 left, Vector2 right) {
+  return (left * right[0]) + (multiply_by_imaginary_unit(left) * right[1]);
+}
+// Returns 1 / conj(vector).
+inline Vector2 invert_conjugate(Vector2 vector) {
+  const Vector2 squares = vector * vector;
+  return vector * (1 / (squares + swap_entries(squares)));
+}
 
 struct alignas(4 * sizeof(double)) Matrix2 {
   using Entries = double __attribute__((vector_size(4 * sizeof(double))));
@@ -37,9 +49,11 @@ struct alignas(4 * sizeof(double)) Matrix2 {
     return {__builtin_shufflevector(column, column, 0, 1, 0, 1) * __builtin_shufflevector(row, row, 0, 0, 1, 1)};
   }
   // The maps from a complex x to `factor` * x and to `factor` * conj(x).
-  static Matrix2 create_product(Vector2 factor) { return {Entries{factor[0], factor[1], -factor[1], factor[0]}}; }
+  static Matrix2 create_product(Vector2 factor) {
+    return {__builtin_shufflevector(factor, factor, 0, 1, 1, 0) * Entries{1, 1, -1, 1}};
+  }
   static Matrix2 create_conjugate_product(Vector2 factor) {
-    return {Entries{factor[0], factor[1], factor[1], -factor[0]}};
+    return {__builtin_shufflevector(factor, factor, 0, 1, 1, 0) * Entries{1, 1, 1, -1}};
   }
 
   double operator()(int row, int column) const { return entries[row + (2 * column)]; }
@@ -58,6 +72,16 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   }
 
   [[nodiscard]] Matrix2 transpose() const { return select_entries<0, 2, 1, 3>(); }
+  // The products of the diagonal matrix of `factors` and this one, and of this one and that.
+  [[nodiscard]] Matrix2 scale_rows(Vector2 factors) const {
+    return {entries * __builtin_shufflevector(factors, factors, 0, 1, 0, 1)};
+  }
+  [[nodiscard]] Matrix2 scale_columns(Vector2 factors) const {
+    return {entries * __builtin_shufflevector(factors, factors, 0, 0, 1, 1)};
+  }
+  [[nodiscard]] Vector2 get_row(int row) const {
+    return row == 0 ? __builtin_shufflevector(entries, entries, 0, 2) : __builtin_shufflevector(entries, entries, 1, 3);
+  }
   [[nodiscard]] Matrix2 add_diagonal(Vector2 diagonal) const { return *this + create_diagonal(diagonal); }
   [[nodiscard]] Vector2 get_diagonal() const { return __builtin_shufflevector(entries, entries, 0, 3); }
   [[nodiscard]] double compute_determinant() const { return (entries[0] * entries[3]) - (entries[1] * entries[2]); }

@@ -31,6 +31,8 @@ class MergeOrdering {
         entries_[variables_[variable].first_entry + variables_[variable].entry_count++] = block;
     }
     for (const Index variable : border) variables_[variable].is_border = true;
+    tree.parents.reserve(2 * std::size_t{tree.block_count});
+    tree.pivots.reserve(tree.block_count, variable_count);
     tree.parents.assign(tree.block_count, kNoElement);
   }
 

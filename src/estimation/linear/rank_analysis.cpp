@@ -64,9 +64,23 @@ void RankAnalysis::add_row(std::span<Entry> row) {
   }
 }
 
+void RankAnalysis::compact_entries() {
+  std::size_t entry_count = 0;
+  for (const Pivot& pivot : pivots_) entry_count += pivot.entry_count > 1 ? pivot.entry_count : 0;
+  std::vector<Entry> entries;
+  entries.reserve(entry_count);
+  for (Pivot& pivot : pivots_) {
+    const Index first_entry = std::exchange(pivot.first_entry, entries.size());
+    if (pivot.entry_count > 1) std::copy_n(&entries_[first_entry], pivot.entry_count, std::back_inserter(entries));
+  }
+  entries_ = std::move(entries);
+}
+
 std::vector<Residue> RankAnalysis::get_border_rows(std::size_t column_count) const {
   const std::size_t first_column = pivots_.size() - column_count;
   std::vector<Residue> rows;
+  rows.reserve(column_count * std::ranges::count_if(std::span(pivots_).last(column_count),
+                                                    [](const Pivot& pivot) { return pivot.entry_count > 0; }));
   for (std::size_t column = first_column; column < pivots_.size(); ++column) {
     const std::size_t offset = rows.size();
     if (pivots_[column].entry_count > 0) rows.resize(offset + column_count);

@@ -22,6 +22,9 @@ class RankAnalysis {
 
   explicit RankAnalysis(std::size_t column_count = 0) : pivots_(column_count) { entries_.reserve(3 * column_count); }
 
+  // After the last row: frees the entries that no pivot has.
+  void compact_entries();
+
   // Whether the column has a row of its own.
   [[nodiscard]] bool is_determined(std::size_t column) const { return pivots_[column].entry_count == 1; }
 

@@ -15,9 +15,20 @@ inline std::size_t get_unknown(std::span<const Index> variables, std::size_t col
   return (kUnknownsPerVariable * variables[column / kUnknownsPerVariable]) + (column % kUnknownsPerVariable);
 }
 
+// For vectors that are complete and stay in memory.
+template <typename... Vectors>
+void shrink_arrays(Vectors&... vectors) {
+  (vectors.shrink_to_fit(), ...);
+}
+
 // A list of index lists in one allocation.
 class IndexLists {
  public:
+  void reserve(std::size_t list_count, std::size_t index_count) {
+    offsets_.reserve(list_count + 1);
+    indices_.reserve(index_count);
+  }
+  void shrink_to_fit() { shrink_arrays(offsets_, indices_); }
   void append_index(Index index) { indices_.push_back(index); }
   void finish_list() { offsets_.push_back(static_cast<Index>(indices_.size())); }
   void append_list(std::span<const Index> list) {
@@ -25,6 +36,7 @@ class IndexLists {
     finish_list();
   }
   [[nodiscard]] Index size() const { return static_cast<Index>(offsets_.size() - 1); }
+  [[nodiscard]] std::size_t get_index_count() const { return indices_.size(); }
   std::span<const Index> operator[](std::size_t list) const {
     return {indices_.data() + offsets_[list], indices_.data() + offsets_[list + 1]};
   }

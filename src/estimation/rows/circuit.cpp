@@ -6,6 +6,7 @@
 
 #include "common/disjoint_sets.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/linear/sparsity_pattern.h"
 #include "estimation/rows/conductor_terms.h"
 
 namespace gridse::estimation {
@@ -517,6 +518,7 @@ double compute_capacity(const grid::PlanBranch& branch, double specified_power) 
 
 Circuit::Circuit(const grid::ZonePlan& plan, std::span<const float> capacities) {
   CircuitBuilder(plan, capacities, *this).build_circuit();
+  shrink_arrays(variables, terms, rows, terminal_drops, branch_variables, variable_buses);
 }
 
 }  // namespace gridse::estimation

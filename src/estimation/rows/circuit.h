@@ -56,13 +56,16 @@ struct Circuit {
                             first_rows[static_cast<std::size_t>(last) + 1]);
   }
   [[nodiscard]] auto get_row_indices(RowKind kind) const { return get_row_indices(kind, kind); }
+  [[nodiscard]] std::span<const RowSource> select_rows(RowKind first, RowKind last) const {
+    const auto indices = get_row_indices(first, last);
+    return {rows.data() + *indices.begin(), indices.size()};
+  }
 
   std::vector<Variable> variables;
   std::vector<Term> terms;
   std::vector<RowSource> rows;        // ordered by kind
   std::vector<Index> terminal_drops;  // the rows that define the voltages of the terminals
-  // By kind, and then the number of rows.
-  std::array<Index, static_cast<std::size_t>(RowKind::kUnbalance) + 2> first_rows{};
+  RowOffsets first_rows{};
   std::vector<Index> shunt_rows;
   std::vector<Index> tap_rows;  // the drops of the tap changers
   bool has_branch_corrections = false;

@@ -33,6 +33,7 @@ struct FeederBorder {
 struct FeederModel {
   explicit FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan)
       : plan(std::move(feeder_plan)), tree(*plan), zone_partitions(plan->zones.size()) {
+    circuits.reserve(plan->zones.size());
     for (const grid::ZonePlan& zone : plan->zones) {
       circuits.emplace_back(zone, tree.branch_capacities[circuits.size()]);
       loading_bounds.emplace_back(zone, circuits.back());
@@ -56,8 +57,8 @@ struct FeederModel {
 
   void add_borders(Index zone) {
     const std::vector<Index>& vertices = tree.bus_vertices[zone];
-    for (const RowSource& source : circuits[zone].rows) {
-      if (source.kind != RowKind::kBoundary || tree.vertices[vertices[source.bus]].is_owned) continue;
+    for (const RowSource& source : circuits[zone].select_rows(RowKind::kBoundary, RowKind::kBoundary)) {
+      if (tree.vertices[vertices[source.bus]].is_owned) continue;
       const auto& ends = plan->zones[zone].branches[source.branch].ends;
       const Index own_end = ends[0].bus == source.bus ? 1 : 0;
       borders.push_back({zone, circuits[zone].branch_variables[source.branch], own_end, vertices[*ends[own_end].bus],

@@ -49,6 +49,7 @@ Graph build_graph(const grid::FeederPlan& plan) {
   std::vector<std::pair<Index, Edge>> edges;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::vector<Index>& buses = graph.zone_buses.emplace_back();
+    buses.reserve(zone.buses.size());
     for (const grid::PlanBus& bus : zone.buses) {
       const std::uint8_t conductor = zone.couplings ? zone.couplings->conductors[buses.size()].number : 0;
       const auto [entry, is_new] = indices.try_emplace({bus.id, conductor}, graph.buses.size());
@@ -104,6 +105,7 @@ std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
   std::iota(roots.begin(), roots.end(), 0);
   std::ranges::stable_sort(roots, std::greater(), [&](Index bus) -> const Bus& { return graph.buses[bus]; });
   std::vector<Index> vertex_buses;
+  tree.vertices.reserve(graph.buses.size());
   const auto add_vertex = [&](Index bus, const FeederTree::Vertex& vertex) {
     bus_vertices[bus] = vertex_buses.size();
     vertex_buses.push_back(bus);
@@ -152,6 +154,7 @@ std::vector<std::vector<float>> compute_capacities(const grid::FeederPlan& plan,
   const std::vector<double> specified_powers = sum_specified_powers(plan, tree);
   std::vector<std::vector<float>> capacities(plan.zones.size());
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
+    capacities[zone].reserve(plan.zones[zone].branches.size());
     for (const Index* next = tree.branch_vertices[zone].data();
          const grid::PlanBranch& branch : plan.zones[zone].branches) {
       const Index vertex = *next++;
@@ -171,7 +174,7 @@ FeederTree::FeederTree(const grid::FeederPlan& plan) {
   bus_vertices = std::move(graph.zone_buses);
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
     for (Index& bus : bus_vertices[zone]) bus = graph_vertices[bus];
-    branch_vertices.emplace_back();
+    branch_vertices.emplace_back().reserve(plan.zones[zone].branches.size());
     for (const grid::PlanBranch& branch : plan.zones[zone].branches) {
       Index& vertex = branch_vertices.back().emplace_back(kNoIndex);
       if (!branch.is_closed()) continue;

@@ -87,6 +87,7 @@ void add_factor(const FeederModel& model, std::span<Problem> problems, Appliance
       ++row;
     }
     if (variable == kNoIndex) continue;
+    problem.values.reserve(problem.variables.size());
     problem.values.emplace_back();
     problem.rows.emplace_back(factor).first_term = circuit.first_factor_term + (variable - circuit.variables.size());
   }

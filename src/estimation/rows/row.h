@@ -74,6 +74,9 @@ enum class RowKind : std::uint8_t {
   kUnbalance,         // conj(V) I = 0, whose terms are the voltages of a source's first leg and of another
 };
 
+// For rows that are ordered by kind: the index of the first of each kind, and then their number.
+using RowOffsets = std::array<Index, static_cast<std::size_t>(RowKind::kUnbalance) + 2>;
+
 // A coefficient in the observability model (level/observability.h): (real + imaginary sqrt(-3)) / kWhole. The parts
 // that conductors at multiples of 30 degrees have in the voltage of a coil are such numbers.
 struct Share {
@@ -192,7 +195,7 @@ struct Linearization {
   }
 };
 
-inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> values) {
+inline Vector2 sum_products(std::span<const Term> terms, const Complex* values) {
   // The products with the real and with the imaginary parts of the coefficients.
   Vector2 real{};
   Vector2 imaginary{};
@@ -201,25 +204,23 @@ inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> v
     real += value * term.coefficient.real();
     imaginary += value * term.coefficient.imag();
   }
-  return {real[0] - imaginary[1], real[1] + imaginary[0]};
+  return real + multiply_by_imaginary_unit(imaginary);
+}
+
+inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> values) {
+  return to_complex(sum_products(terms, values.data()));
 }
 
 inline double compute_angle_residual(const Row& row, Complex voltage) {
   return row.is_delivered(1) ? wrap_angle(row.value[1] - compute_angle(voltage)) : 0;
 }
 
-// Returns the derivative of a voltage's magnitude and angle.
-template <typename Real>
-LaneMatrix<Real> differentiate_polar_form(const LanePair<Real>& voltage, const Real& magnitude) {
-  const Real scale = 1 / magnitude;
-  const LanePair<Real> unit = voltage * scale;
-  return {{unit.first, -unit.second * scale}, {unit.second, unit.first * scale}};
-}
-
 inline Linearization linearize_voltage(const Row& row, Complex voltage) {
   const double magnitude = compute_magnitude(voltage);
+  const double scale = 1 / magnitude;
+  const Vector2 unit = to_vector(voltage) * scale;
   return {Vector2{row.fallback[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
-          to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
+          Matrix2::create_from_columns(unit, multiply_by_imaginary_unit(unit) * scale).transpose()};
 }
 
 inline Linearization linearize_row(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
@@ -278,9 +279,9 @@ inline Matrix2 get_error_shape(const Row& row, std::size_t index, std::span<cons
   if (row.kind != RowKind::kDrop) return Matrix2::create_identity() * size;
   const Complex voltage = get_row_voltage(row, terms, values);
   if (index == 1) return Matrix2::create_symmetric(size * square(compute_squared_magnitude(voltage)), 0, 0);
-  Complex drop = terms[2].coefficient * values[terms[2].variable];
-  if (row.mutual_count > 0) drop += sum_terms(get_mutual_terms(row, terms), values);
-  return compute_impedance_shape(to_vector(std::conj(voltage) * drop), size);
+  Vector2 drop = multiply_complex(to_vector(values[terms[2].variable]), to_vector(terms[2].coefficient));
+  if (row.mutual_count > 0) drop += sum_products(get_mutual_terms(row, terms), values.data());
+  return compute_impedance_shape(multiply_complex(drop, conjugate_vector(to_vector(voltage))), size);
 }
 
 }  // namespace gridse::estimation

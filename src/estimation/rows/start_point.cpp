@@ -30,11 +30,14 @@ struct VertexState {
   Complex losses;  // that the subtree's injections cause in its branches
 };
 
-// Calls visit(row, source, zone).
+// Calls visit(row, source, zone) for the kinds from `first` to `last`.
 template <typename Visitor>
-void visit_rows(const FeederModel& model, std::span<Problem> problems, const Visitor& visit) {
+void visit_rows(const FeederModel& model, std::span<Problem> problems, RowKind first, RowKind last,
+                const Visitor& visit) {
   for (std::size_t zone = 0; zone < problems.size(); ++zone) {
-    for (const RowSource* source = model.circuits[zone].rows.data(); Row & row : problems[zone].rows)
+    const std::span<Row> rows = problems[zone].select_rows(first, last);
+    for (const RowSource* source = model.circuits[zone].rows.data() + (rows.data() - problems[zone].rows.data());
+         Row & row : rows)
       visit(row, *source++, zone);
   }
 }
@@ -52,23 +55,24 @@ double compute_squared_ambiguity(const Row& injection) {
 // In a per-phase feeder, each power is relative to that of the problems' values.
 void collect_powers(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
   const bool is_relative = model.is_per_phase();
-  visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
-    if (source.kind == RowKind::kInjection) {
-      VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
-      if (!is_relative) state.inner.mean += problems[zone].compute_nominal_injection(row);
-      state.inner.variance += sum_entries(row.total_variance) / 2;
-      state.injection = state.inner;
-      state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
-      state.has_prior |= row.has_soft_prior;
-    } else if (measures_branch_power(source)) {
-      const Index vertex = model.tree.branch_vertices[zone][source.branch];
-      const double variance = sum_entries(row.total_variance) / 2;
-      if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
-      const Vector2 power = is_relative ? problems[zone].linearize(row).residual : row.value;
-      states[vertex].reading = {to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? power : -power),
-                                variance};
-    }
-  });
+  visit_rows(model, problems, RowKind::kPower, RowKind::kInjection,
+             [&](const Row& row, const RowSource& source, std::size_t zone) {
+               if (source.kind == RowKind::kInjection) {
+                 VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
+                 if (!is_relative) state.inner.mean += problems[zone].compute_nominal_injection(row);
+                 state.inner.variance += sum_entries(row.total_variance) / 2;
+                 state.injection = state.inner;
+                 state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
+                 state.has_prior |= row.has_soft_prior;
+               } else if (measures_branch_power(source)) {
+                 const Index vertex = model.tree.branch_vertices[zone][source.branch];
+                 const double variance = sum_entries(row.total_variance) / 2;
+                 if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
+                 const Vector2 power = is_relative ? problems[zone].linearize(row).residual : row.value;
+                 states[vertex].reading = {
+                     to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? power : -power), variance};
+               }
+             });
 }
 
 // A Kalman smoother for lossless flows, in which a reading loses its weight as it becomes visibly wrong.
@@ -122,13 +126,14 @@ double select_scale(std::vector<double>& squares) {
 
 // Scales and turns each tree to the median of its voltage readings.
 void fit_voltages(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
-  std::vector<std::pair<Index, const Row*>> readings;
+  ScratchVector<std::pair<Index, const Row*>> readings;
   readings.reserve(states.size());
-  visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
-    if (source.kind == RowKind::kVoltage && !row.is_weightless())
-      readings.emplace_back(model.tree.bus_vertices[zone][source.bus], &row);
-  });
+  visit_rows(model, problems, RowKind::kVoltage, RowKind::kVoltage,
+             [&](const Row& row, const RowSource& source, std::size_t zone) {
+               if (!row.is_weightless()) readings.emplace_back(model.tree.bus_vertices[zone][source.bus], &row);
+             });
   std::vector<double> squared_scales;
+  squared_scales.reserve(readings.size());
   for (Index root = 0, end = 0; root < states.size(); root = end) {
     while (end < states.size() && model.tree.vertices[end].root == root) ++end;
     squared_scales.clear();
@@ -177,10 +182,10 @@ bool is_feeder_border(const FeederModel& model, std::size_t zone, Index branch) 
 // Returns the variance of the best reading of the flow in `branch`, or infinity.
 double find_reading_variance(const Circuit& circuit, const Problem& problem, Index branch) {
   double variance = kInfinity;
-  for (const Row* row = problem.rows.data(); const RowSource& source : circuit.rows) {
+  for (const Row& row : problem.select_rows(RowKind::kPower, RowKind::kCurrentMagnitude)) {
+    const RowSource& source = circuit.rows[&row - problem.rows.data()];
     if (measures_branch_power(source) && source.branch == branch)
-      variance = std::min(variance, sum_entries(row->total_variance) / 2);
-    ++row;
+      variance = std::min(variance, sum_entries(row.total_variance) / 2);
   }
   return variance;
 }
@@ -188,9 +193,10 @@ double find_reading_variance(const Circuit& circuit, const Problem& problem, Ind
 void set_zone_values(const FeederModel& model, std::size_t zone, std::span<const VertexState> states,
                      Problem& problem) {
   const Circuit& circuit = model.circuits[zone];
-  problem.values.reserve(circuit.variables.size());
-  for (const Index bus : circuit.variable_buses)
-    problem.values.push_back(bus == kNoIndex ? 0 : states[model.tree.bus_vertices[zone][bus]].voltage);
+  const Index* const vertices = model.tree.bus_vertices[zone].data();
+  problem.values.resize(circuit.variables.size());
+  std::ranges::transform(circuit.variable_buses, problem.values.begin(),
+                         [&](Index bus) { return bus == kNoIndex ? 0 : states[vertices[bus]].voltage; });
   for (std::size_t branch = 0; branch < circuit.branch_variables.size(); ++branch) {
     const Index vertex = model.tree.branch_vertices[zone][branch];
     if (vertex == kNoIndex || circuit.branch_variables[branch] == kNoIndex) continue;
@@ -290,18 +296,20 @@ void start_conductors(const FeederModel& model, std::span<Problem> problems, std
   readings.reserve(states.size());
   double load = 0;
   double specified_load = 0;
-  visit_rows(model, problems, [&](const Row& row, const RowSource& source, Index zone) {
-    if (source.kind == RowKind::kVoltage && !row.is_weightless()) {
-      readings.emplace_back(model.tree.vertices[model.tree.bus_vertices[zone][source.bus]].root,
-                            ChannelReading{sweep.get_channel_voltage(zone, source.sensor), square(row.value[0]),
-                                           row.is_phasor() ? create_rotor(row.value[1]) : 0});
-    }
-    if (source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt)
-      injections.push_back({sweep.get_leg_voltage(zone, source.appliance), to_complex(row.get_target())});
-    if (source.appliance_kind != grid::ApplianceKind::kLoad || !source.has_specified_power) return;
-    load += row.get_target()[0];
-    specified_load += source.specified_power.real();
-  });
+  visit_rows(model, problems, RowKind::kVoltage, RowKind::kInjection,
+             [&](const Row& row, const RowSource& source, Index zone) {
+               if (source.kind == RowKind::kVoltage && !row.is_weightless()) {
+                 readings.emplace_back(
+                     model.tree.vertices[model.tree.bus_vertices[zone][source.bus]].root,
+                     ChannelReading{sweep.get_channel_voltage(zone, source.sensor), square(row.value[0]),
+                                    row.is_phasor() ? create_rotor(row.value[1]) : 0});
+               }
+               if (source.appliance_kind.value_or(grid::ApplianceKind::kShunt) != grid::ApplianceKind::kShunt)
+                 injections.push_back({sweep.get_leg_voltage(zone, source.appliance), to_complex(row.get_target())});
+               if (source.appliance_kind != grid::ApplianceKind::kLoad || !source.has_specified_power) return;
+               load += row.get_target()[0];
+               specified_load += source.specified_power.real();
+             });
   const Incidence<ChannelReading> readings_by_root(states.size(), readings);
   ConductorSweep::State state = sweep.create_state(specified_load == 0 ? kDefaultLoadLevel : load / specified_load);
   const auto run_sweeps = [&](std::span<const Complex> extra_powers) {
@@ -329,31 +337,32 @@ void start_conductors(const FeederModel& model, std::span<Problem> problems, std
 void set_start_point(const FeederModel& model, std::span<Problem> problems) {
   ScratchVector<VertexState> states(model.tree.vertices.size());
   model.is_per_phase() ? start_conductors(model, problems, states) : start_balanced_feeder(model, problems, states);
-  visit_rows(model, problems, [&](Row& row, const RowSource& source, std::size_t zone) {
-    if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;
-    const Index vertex = model.tree.branch_vertices[zone][source.branch];
-    if (source.kind == RowKind::kDrop) {
-      if (vertex != kNoIndex) {
-        add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
-      } else if (is_feeder_border(model, zone, source.branch)) {
-        add_flow_uncertainty(problems[zone], find_reading_variance(model.circuits[zone], problems[zone], source.branch),
-                             row);
-      }
-      return;
-    }
-    // What supplies the zone follows from its own rows, so a prior there would count them twice.
-    const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
-    const double tie_variance = square(kTieFlowSigma * row.capacity);
-    double variance = std::min(tie_variance, is_downstream ? states[vertex].injection.variance : kInfinity);
-    // The flow of the start rests on such a reading or on its prior, so it must not decide between them.
-    if (vertex != kNoIndex && states[vertex].squared_ambiguity > tie_variance)
-      variance += states[vertex].squared_ambiguity;
-    row.value = -problems[zone].linearize(row).residual;
-    row.total_variance = row.variance =
-        Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
-    if (vertex != kNoIndex && !model.tree.vertices[model.tree.vertices[vertex].parent].is_owned)
-      row.fallback = to_vector(states[vertex].losses);
-  });
+  visit_rows(model, problems, RowKind::kBoundary, RowKind::kDrop,
+             [&](Row& row, const RowSource& source, std::size_t zone) {
+               if (source.branch == kNoIndex) return;
+               const Index vertex = model.tree.branch_vertices[zone][source.branch];
+               if (source.kind == RowKind::kDrop) {
+                 if (vertex != kNoIndex) {
+                   add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
+                 } else if (is_feeder_border(model, zone, source.branch)) {
+                   add_flow_uncertainty(
+                       problems[zone], find_reading_variance(model.circuits[zone], problems[zone], source.branch), row);
+                 }
+                 return;
+               }
+               // What supplies the zone follows from its own rows, so a prior there would count them twice.
+               const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
+               const double tie_variance = square(kTieFlowSigma * row.capacity);
+               double variance = std::min(tie_variance, is_downstream ? states[vertex].injection.variance : kInfinity);
+               // The flow of the start rests on such a reading or on its prior, so it must not decide between them.
+               if (vertex != kNoIndex && states[vertex].squared_ambiguity > tie_variance)
+                 variance += states[vertex].squared_ambiguity;
+               row.value = -problems[zone].linearize(row).residual;
+               row.total_variance = row.variance =
+                   Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
+               if (vertex != kNoIndex && !model.tree.vertices[model.tree.vertices[vertex].parent].is_owned)
+                 row.fallback = to_vector(states[vertex].losses);
+             });
 }
 
 }  // namespace gridse::estimation

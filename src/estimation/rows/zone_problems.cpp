@@ -3,6 +3,7 @@
 #include <map>
 
 #include "estimation/error_model/faults.h"
+#include "estimation/linear/scratch.h"
 #include "estimation/rows/kept_causes.h"
 #include "estimation/rows/load_prior.h"
 
@@ -26,6 +27,8 @@ constexpr double kEmergencyLoading = 2;
 constexpr double kStartFaultProbability = 0.99;
 // The spread of the reactive power of an appliance without a reading scales with at most this share of the capacity.
 constexpr double kLargestReactiveShare = 1.0 / 3;
+// One of the loads and one of the generators (rows/load_prior.h).
+constexpr std::size_t kLoadFactorLimit = 2;
 
 bool is_delivered(const Reading& reading) { return reading.is_usable(0) || reading.is_usable(1); }
 bool is_generator(const RowSource& source) { return source.appliance_kind == ApplianceKind::kGenerator; }
@@ -85,10 +88,10 @@ bool has_flow_evidence(const FeederModel& model, std::span<const Reading> feeder
   bool is_fully_metered = true;
   for (std::size_t zone = 0; zone < model.circuits.size(); ++zone) {
     const auto readings = model.select_readings(feeder_readings, zone);
-    for (const RowSource& source : model.circuits[zone].rows) {
+    for (const RowSource& source : model.circuits[zone].select_rows(RowKind::kPower, RowKind::kInjection)) {
       const bool is_measured = source.sensor != kNoIndex && is_delivered(readings[source.sensor]) &&
                                readings[source.sensor].origin != Origin::kPseudo;
-      if (is_measured && source.kind != RowKind::kVoltage && source.kind < RowKind::kInjection) return true;
+      if (is_measured && source.kind != RowKind::kInjection) return true;
       if (!is_measured && source.is_load_or_generator()) is_fully_metered = false;
     }
   }
@@ -128,16 +131,18 @@ class ProblemBuilder {
     problem_ = &problem;
     zone_ = &model_.plan->zones[zone];
     problem.settings = settings_;
+    problem.variables.reserve(circuit.variables.size() + kLoadFactorLimit);
     problem.variables = circuit.variables;
     problem.fragments.resize(circuit.fragment_count);
-    problem.rows.reserve(circuit.rows.size());
+    problem.rows.reserve(circuit.rows.size() + kLoadFactorLimit);
     const bool is_live = readings.empty() || std::ranges::any_of(readings, is_delivered);
     const Index live_bus_count = is_live ? model_.plan->zones[zone].owned_bus_count : 0;
     for (std::size_t index = 0; Variable & variable : problem.variables)
       variable.has_live_owner = circuit.variable_buses[index++] < live_bus_count;
+    problem.first_rows = circuit.first_rows;
     const Reading absent;
-    for (const RowSource& source : circuit.rows) {
-      if (problem.rows.size() % 4 == 0) prefetch_queue.request_lines();
+    for (std::size_t row_count = 0; const RowSource& source : circuit.rows) {
+      if (row_count++ % 4 == 0) prefetch_queue.request_lines();
       Row& row = problem.rows.emplace_back();
       row.kind = source.kind;
       row.capacity = source.capacity;
@@ -201,7 +206,7 @@ class ProblemBuilder {
     for (auto& list : ratios) list.clear();
     for (std::size_t zone = 0; zone < model_.circuits.size(); ++zone) {
       const auto readings = model_.select_readings(readings_, zone);
-      for (const RowSource& source : model_.circuits[zone].rows) {
+      for (const RowSource& source : model_.circuits[zone].select_rows(RowKind::kInjection, RowKind::kInjection)) {
         if (source.sensor == kNoIndex || !source.has_specified_power) continue;
         const Reading& reading = readings[source.sensor];
         if (!reading.is_usable(0) || reading.origin == Origin::kPseudo) continue;
@@ -226,7 +231,7 @@ class ProblemBuilder {
   // A reading replaces the prior of its injection, and counts in the rank analysis. Neither is right for such a value.
   void remove_uninformative_values() {
     for (std::size_t zone = 0; zone < model_.circuits.size(); ++zone) {
-      for (const RowSource& source : model_.circuits[zone].rows) {
+      for (const RowSource& source : model_.circuits[zone].select_rows(RowKind::kVoltage, RowKind::kInjection)) {
         if (source.sensor == kNoIndex) continue;
         const std::size_t index = model_.first_sensors[zone] + source.sensor;
         const Reading& reading = readings_[index];
@@ -416,9 +421,11 @@ class ProblemBuilder {
     if (!source.is_transformer) row.error_classes[1] = Tolerance::kResistance;
     row.error_sizes = source.is_transformer ? std::array<float, 2>{square(kTransformerImpedanceShare), 1}
                                             : std::array<float, 2>{1, 0};
-    row.fault_variance[0] = square(source.tap_step);
+    row.total_variance = row.variance;
     row.tap_range = source.tap_range;
-    if (source.tap_step != 0) set_fault_class(Tolerance::kTapFault, row);
+    if (source.tap_step == 0) return;
+    row.fault_variance[0] = square(source.tap_step);
+    set_fault_class(Tolerance::kTapFault, row);
     reset_row(row);
   }
 
@@ -433,7 +440,7 @@ class ProblemBuilder {
   double floor_factor_;
   bool has_flow_evidence_ = false;
   std::array<LoadProfile, 2> profiles_;  // of loads and of generators
-  std::vector<double> section_sizes_;
+  ScratchVector<double> section_sizes_;
   std::vector<SharedRow> shared_rows_;
 };
 
@@ -451,7 +458,7 @@ std::vector<Problem> build_zone_problems(const std::shared_ptr<const FeederModel
   std::vector<Problem> problems(model->circuits.size());
   for (std::size_t zone = 0; zone < problems.size(); ++zone) {
     problems[zone].terms = {model, &model->circuits[zone].terms};
-    builder.fill_problem(zone, problems[zone]);
+    run_vectorized<4>([&]<std::size_t>() { builder.fill_problem(zone, problems[zone]); });
     if (settings.is_plain) average_phasors(problems[zone]);
   }
   builder.add_common_errors();
