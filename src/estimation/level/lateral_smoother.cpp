@@ -388,22 +388,37 @@ class Smoother {
     visit_quads(node, state, source, [](double* target, const Quad& entries) { entries.store(target); });
   }
 
-  [[nodiscard]] FlowDerivatives differentiate_flow(const LateralNode& node, const Row& row) const {
+  [[nodiscard]] FlowDerivatives differentiate_flow(const LateralNode& node, const LateralFlow& source) const {
+    const Row& row = rows_[source.row];
     const auto terms = problem_.get_all_terms(row);
     const Linearization flow = problem_.linearize(row);
     FlowDerivatives result{flow.residual};
-    for (std::size_t index = 0; index < terms.size(); ++index) {
-      const std::size_t slot = laterals_.slots[terms[index].variable];
-      const Matrix2 derivative = flow.differentiate(terms, index);
-      const LateralConductor& conductor = laterals_.conductors[node.first_conductor + slot];
-      if (slot < node.conductor_count && conductor.current == terms[index].variable) {
+    const auto add_derivative = [&](const Term& term, const Matrix2& derivative) {
+      const std::size_t slot = laterals_.slots[term.variable];
+      const LateralConductor* const conductor =
+          slot < node.conductor_count ? conductors_ + node.first_conductor + slot : nullptr;
+      if (conductor != nullptr && conductor->current == term.variable) {
         result.currents.emplace_back(
-            get_offset(terms[index]) + kSecond,
+            get_offset(term) + kSecond,
             derivative * Matrix2::create_product(to_vector(current_factors_[node.first_conductor + slot])));
-      } else {
-        result.is_at_node = conductor.voltage == terms[index].variable && slot < node.conductor_count;
-        result.voltages.emplace_back(get_offset(terms[index]), derivative);
+        return;
       }
+      result.is_at_node = conductor != nullptr && conductor->voltage == term.variable;
+      for (auto& [offset, block] : result.voltages) {
+        if (offset == get_offset(term)) return block += derivative;
+      }
+      result.voltages.emplace_back(get_offset(term), derivative);
+    };
+    for (std::size_t index = source.terminal_drop == kNoIndex ? 0 : 1; index < terms.size(); ++index)
+      add_derivative(terms[index], flow.differentiate(terms, index));
+    if (source.terminal_drop == kNoIndex) return result;
+    // The terms of the drop row add up to 0, and the terminal's has the coefficient 1.
+    const auto drop_terms = problem_.get_all_terms(rows_[source.terminal_drop]);
+    const Matrix2 by_terminal = flow.differentiate(terms, 0);
+    result.residual += by_terminal * sum_products(drop_terms, values_);
+    for (const Term& term : drop_terms.subspan(1)) {
+      if (&term != &drop_terms[2])
+        add_derivative(term, by_terminal * Matrix2::create_product(-to_vector(term.coefficient)));
     }
     return result;
   }
@@ -433,10 +448,10 @@ class Smoother {
     }
     coupling.is_sheared = false;
     double* const branch = branches_ + node.offset;
-    for (const Index index : laterals_.get_flow_rows(source)) {
-      if (rows_[index].is_weightless()) continue;
-      const FlowDerivatives flow = differentiate_flow(node, rows_[index]);
-      const Matrix2 weight = problem_.compute_weight(rows_[index]);
+    for (const LateralFlow& entry : laterals_.get_flow_rows(source)) {
+      if (rows_[entry.row].is_weightless()) continue;
+      const FlowDerivatives flow = differentiate_flow(node, entry);
+      const Matrix2 weight = problem_.compute_weight(rows_[entry.row]);
       const LateralNode& end = flow.is_at_node ? node : parent;
       add_information(flow.voltages, weight, flow.residual, end, states_ + end.offset);
       add_information(flow.currents, weight, flow.residual, node, branch);
@@ -628,8 +643,8 @@ class Smoother {
     // Minus the block of the inverse matrix for n at one end and b.
     const WideMatrix* cross = nullptr;
     bool is_at_node = false;
-    for (const Index index : laterals_.get_flow_rows(laterals_.couplings[node.coupling])) {
-      const FlowDerivatives flow = differentiate_flow(node, rows_[index]);
+    for (const LateralFlow& entry : laterals_.get_flow_rows(laterals_.couplings[node.coupling])) {
+      const FlowDerivatives flow = differentiate_flow(node, entry);
       const LateralNode& end = flow.is_at_node ? node : parent;
       const double* const state = states_ + end.offset;
       if (std::exchange(is_at_node, flow.is_at_node) != flow.is_at_node || cross == nullptr) {
@@ -644,7 +659,7 @@ class Smoother {
         }
       }
       const Matrix2 mixed = multiply_blocks(flow.voltages, (*cross)[0], kLargestSize, flow.currents);
-      RowStatistics& statistics = posterior.rows[index] = {
+      RowStatistics& statistics = posterior.rows[entry.row] = {
           multiply_blocks(flow.voltages, state, end.get_stride(), flow.voltages) +
               multiply_blocks(flow.currents, branch, stride, flow.currents) - mixed - mixed.transpose(),
           flow.residual};

@@ -41,6 +41,7 @@ class LateralFinder {
         for (const Term& term : problem.get_all_terms(row)) is_pinned_[term.variable] = true;
       } else if (row.is_observation()) {
         observations.emplace_back(terms.back().variable, index);
+        if (find_terminal_drop(row) != kNoIndex) terminal_flows_.push_back(index);
       }
     }
     observations_ = Incidence<Index>(usages_.size(), observations);
@@ -107,16 +108,30 @@ class LateralFinder {
     return std::minmax({get_node(terms[0]), get_node(terms[1])});
   }
 
+  // Returns the drop row that defines the voltage of a flow, if that is a terminal's and the flow is in another branch.
+  [[nodiscard]] Index find_terminal_drop(const Row& row) const {
+    const auto terms = problem_.get_terms(row);
+    if (!row.is_flow() || problem_.variables[terms[0].variable].kind != VariableKind::kTerminalVoltage ||
+        drops_[terms[0].variable].size() != 1)
+      return kNoIndex;
+    const Index drop = drops_[terms[0].variable][0];
+    const auto drop_terms = problem_.get_terms(problem_.rows[drop]);
+    const bool is_defined = drop_terms[0].variable == terms[0].variable && has_one_branch(problem_.rows[drop]);
+    return is_defined && drop_terms[2].variable != terms.back().variable ? drop : kNoIndex;
+  }
+
   // Whether `row` is a voltage reading, the drop of a wire, or a flow at one end of a branch.
   [[nodiscard]] bool has_one_branch(const Row& row) const {
     if (row.kind == RowKind::kVoltage) return true;
     if ((row.kind != RowKind::kDrop && !row.is_flow()) || row.term_count < 2) return false;
     const auto terms = problem_.get_all_terms(row);
     const auto ends = get_ends(terms[row.term_count - 1]);
+    const Index drop = find_terminal_drop(row);
+    const Index end = get_node(drop == kNoIndex ? terms[0] : problem_.get_terms(problem_.rows[drop])[1]);
     return std::ranges::all_of(terms, [&](const Term& term) {
-      const Index node = get_node(term);
+      const Index node = &term == terms.data() ? end : get_node(term);
       if (node == kNoIndex) return get_ends(term) == ends;
-      return (node == ends.first || node == ends.second) && (row.kind == RowKind::kDrop || node == get_node(terms[0]));
+      return (node == ends.first || node == ends.second) && (row.kind == RowKind::kDrop || node == end);
     });
   }
 
@@ -212,7 +227,7 @@ class LateralFinder {
     return variable_count > kSplitBlockSize;
   }
 
-  // Returns false if it has to be repeated, because a junction turned out too wide.
+  // Returns false if it has to be repeated, because a junction turned out too wide, or the trunk needs a terminal.
   bool peel_leaves() {
     laterals_ = {};
     laterals_.nodes.reserve(usages_.size() / 2);
@@ -231,6 +246,12 @@ class LateralFinder {
       if (parent != kNoIndex && usages_[parent].drop_count == usages_[parent].conductor_count) queue.push_back(parent);
     }
     bool is_final = true;
+    for (const Index row : terminal_flows_) {
+      const auto terms = problem_.get_terms(problem_.rows[row]);
+      if (usages_[terms.back().variable].is_peeled || usages_[terms[0].variable].position == kNoIndex) continue;
+      is_pinned_[terms[0].variable] = true;
+      is_final = false;
+    }
     for (const LateralNode& node : laterals_.nodes) {
       if (!is_wide_junction(node.parent)) continue;
       usages_[node.parent].is_irregular = true;
@@ -252,7 +273,7 @@ class LateralFinder {
       if (index >= laterals_.inner_count) continue;
       is_included[conductor.drop_row] = false;
       for (const Index row : observations_[conductor.current]) {
-        laterals_.flow_rows.push_back(row);
+        laterals_.flow_rows.push_back({row, find_terminal_drop(problem_.rows[row])});
         is_included[row] = false;
       }
       const Row& drop = problem_.rows[conductor.drop_row];
@@ -274,9 +295,10 @@ class LateralFinder {
 
   const Problem& problem_;
   std::vector<bool> is_pinned_;
-  std::vector<Usage> usages_;      // by variable
-  Incidence<Index> drops_;         // by node
-  Incidence<Index> observations_;  // by the variable of their last term
+  std::vector<Usage> usages_;          // by variable
+  Incidence<Index> drops_;             // by node
+  Incidence<Index> observations_;      // by the variable of their last term
+  std::vector<Index> terminal_flows_;  // the rows that have a terminal's drop (find_terminal_drop)
   Laterals laterals_;
 };
 

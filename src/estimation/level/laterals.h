@@ -45,6 +45,12 @@ struct LateralNode {
   [[nodiscard]] std::size_t get_stride() const { return get_row_stride(get_size()); }
 };
 
+struct LateralFlow {
+  Index row = 0;
+  // If its voltage is that of a terminal at the branch's end: the exact drop row that defines it.
+  Index terminal_drop = kNoIndex;
+};
+
 // A branch that is a transformer, has observations, or lies between several conductors of the parent.
 struct LateralCoupling {
   Index node = 0;
@@ -79,7 +85,7 @@ struct Laterals {
   [[nodiscard]] std::span<const LateralConductor> get_inner_conductors() const {
     return std::span(conductors).first(nodes.empty() ? 0 : nodes[inner_count].first_conductor);
   }
-  [[nodiscard]] std::span<const Index> get_flow_rows(const LateralCoupling& coupling) const {
+  [[nodiscard]] std::span<const LateralFlow> get_flow_rows(const LateralCoupling& coupling) const {
     return {flow_rows.data() + coupling.first_flow_row, coupling.end_flow_row - coupling.first_flow_row};
   }
 
@@ -94,7 +100,7 @@ struct Laterals {
   // By variable: the position of a voltage among the conductors of its node, or that of the conductor of a current.
   std::vector<std::uint8_t> slots;
   std::vector<LateralCoupling> couplings;
-  std::vector<Index> flow_rows;
+  std::vector<LateralFlow> flow_rows;
   std::vector<VoltageEntry> voltage_rows;
   std::size_t state_size = 0;
 };

@@ -144,7 +144,7 @@ Observability::Observability(const Problem& problem, const Partition& partition)
   // Those with one entry are next. The other rows of a conductor without a current say nothing.
   const Laterals& laterals = partition.laterals;
   for (const VoltageEntry& entry : laterals.voltage_rows) add_row(problem, problem.rows[entry.index]);
-  for (const Index row : laterals.flow_rows) add_row(problem, problem.rows[row]);
+  for (const LateralFlow& flow : laterals.flow_rows) add_row(problem, problem.rows[flow.row]);
   for (const Index row : partition.trunk_rows) {
     if (problem.rows[row].kind != RowKind::kDrop) add_row(problem, problem.rows[row]);
   }

@@ -91,7 +91,7 @@ struct BlockKernel {
   static void multiply_column(const double* matrix, const double* vector, double* product) {
     using Quad = Panel<std::min<std::size_t>(kLaneCount, 4), 4>;
     // Returns the sums of the row's even and of its odd products.
-    const auto sum_products = [&](std::size_t row) {
+    const auto sum_halves = [&](std::size_t row) {
       const double* const entries = matrix + (row * kStride);
       Quad sums = Quad::load(entries) * Quad::load(vector);
       for (std::size_t first = 4; first < kSize; first += 4)
@@ -99,11 +99,12 @@ struct BlockKernel {
       const auto halves = std::bit_cast<std::array<Vector2, 2>>(sums);
       return halves[0] + halves[1];
     };
-    for (std::size_t row = 0; row < kSize; row += 2) {
-      const Vector2 first = sum_products(row);
-      const Vector2 second = sum_products(row + 1);
-      store_vector(__builtin_shufflevector(first, second, 0, 2) + __builtin_shufflevector(first, second, 1, 3),
-                   product + row);
+    // The caller loads four entries at once, which would wait for narrower stores.
+    for (std::size_t row = 0; row < kSize; row += 4) {
+      const auto even = Matrix2::create_from_columns(sum_halves(row), sum_halves(row + 2)).entries;
+      const auto odd = Matrix2::create_from_columns(sum_halves(row + 1), sum_halves(row + 3)).entries;
+      Panel<4, 4>{__builtin_shufflevector(even, odd, 0, 4, 2, 6) + __builtin_shufflevector(even, odd, 1, 5, 3, 7)}
+          .store(product + row);
     }
   }
 

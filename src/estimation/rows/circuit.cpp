@@ -256,6 +256,9 @@ class CircuitBuilder {
     const Terms voltage = get_converter().convert_voltage(channel.voltage);
     if (voltage.size() == 1 && voltage[0].coefficient == 1.0) return voltage[0].variable;
     const Terms balance = add_terminal(voltage, {.id = plan_.sensors[sensor].id, .conductor = channel.number}, bus);
+    // Its current is 0. With that in the balances, the terminal can be a leaf of a lateral.
+    for (const Term& term : voltage)
+      buses_[circuit_.variable_buses[term.variable]].balance.push_back(create_current_term(term, balance[1].variable));
     add_row({.kind = RowKind::kInjection, .capacity = get_bus_capacity(bus), .bus = bus}, balance);
     return balance[0].variable;
   }
@@ -265,7 +268,7 @@ class CircuitBuilder {
     if (couplings_ == nullptr) return get_end_current(sensor.object, sensor.end);
     Terms terms{{add_sensor_voltage(index, bus)}};
     if (const Index current = circuit_.branch_variables[sensor.object]; current != kNoIndex) terms.push_back({current});
-    // As a coupling, this keeps a flow at a terminal out of the laterals.
+    // As a coupling, this shows the end of a flow whose voltage is a terminal's.
     add_term({circuit_.bus_variables[bus]}, terms);
     for (const auto& [pin, factor] : couplings_->channels[index].pins)
       get_converter().add_pin(couplings_->pins[pin], factor, terms);

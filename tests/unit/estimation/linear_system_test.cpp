@@ -15,9 +15,11 @@ Eigen::Matrix2d convert_matrix(const Matrix2& matrix) {
 Eigen::Vector2d convert_vector(Vector2 vector) { return {vector[0], vector[1]}; }
 
 TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
-  for (unsigned seed = 0; seed < 60; ++seed) {
+  for (unsigned seed = 0; seed < 90; ++seed) {
     SCOPED_TRACE(seed);
-    const Problem problem = RandomProblem(seed, seed % 3 == 0 ? 1 : kLargestConductorCount).get_problem();
+    const bool has_sensor_terminals = seed >= 60;
+    const Problem problem =
+        RandomProblem(seed, seed % 3 == 0 ? 1 : kLargestConductorCount, has_sensor_terminals).get_problem();
     const auto size = 2 * std::ssize(problem.variables);
     std::vector<Eigen::MatrixXd> jacobians;
     Eigen::MatrixXd information = Eigen::MatrixXd::Zero(size, size);
@@ -37,6 +39,9 @@ TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
 
     const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
     ASSERT_GT(partition->laterals.inner_count, 10);
+    ASSERT_EQ(std::ranges::any_of(partition->laterals.flow_rows,
+                                  [](const LateralFlow& flow) { return flow.terminal_drop != kNoIndex; }),
+              has_sensor_terminals);
     LinearSystem system;
     system.eliminate(problem, partition);
     Posterior posterior;

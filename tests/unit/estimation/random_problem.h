@@ -9,9 +9,10 @@ namespace gridse::estimation {
 
 // A random tree with transformers and one loop. Flows are measured at either end of some branches. A node with several
 // conductors has mutual impedances and admittances, and some coils are between two conductors of the parent.
+// With `has_sensor_terminals`, the voltage of each flow is that of a terminal between the conductors at its end.
 class RandomProblem {
  public:
-  RandomProblem(unsigned seed, std::size_t largest_count) : random_(seed) {
+  RandomProblem(unsigned seed, std::size_t largest_count, bool has_sensor_terminals = false) : random_(seed) {
     problem_.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.2;
     add_node(largest_count, largest_count > 1);
     for (Index node = 1; node < kNodeCount; ++node) {
@@ -21,6 +22,9 @@ class RandomProblem {
       add_branch(node, parent);
     }
     add_branch(kNodeCount - 1, 0);
+    for (Index row = 0, row_count = problem_.rows.size(); has_sensor_terminals && row < row_count; ++row) {
+      if (problem_.rows[row].is_flow()) add_sensor_terminal(problem_.rows[row].first_term);
+    }
     for (Index node = 0; node < kNodeCount; node += 4) add_terminal(nodes_[node].back());
     for (const auto& [voltage, balance] : balances_) {
       add_row(RowKind::kInjection, balance, draw_admittances(voltage), draw_complex(0.2), Vector2{1e-2, 3e-3});
@@ -102,6 +106,21 @@ class RandomProblem {
     add_row(RowKind::kDrop, {{voltage, {}, 1}, {parent, {}, -1}, {current}}, {}, 0, Vector2{1e-10, 1e-10}).capacity = 0;
     balances_[voltage] = {{voltage, {}, draw_complex(0.1)}, {current, {}, -1}};
     balances_[parent].push_back({current, {}, 1});
+  }
+
+  // Replaces the voltage of `term` by that of a new terminal.
+  void add_sensor_terminal(Index term) {
+    const Index end = (*terms_)[term].variable;
+    const Index voltage = add_variable({.id = static_cast<Id>(nodes_.size()), .kind = VariableKind::kTerminalVoltage},
+                                       problem_.values[end] + draw_complex(0.01));
+    nodes_.push_back({voltage});
+    const Index current = add_variable({.kind = VariableKind::kTerminalCurrent}, draw_complex(0.5));
+    balances_[voltage] = {{voltage}};
+    Row& drop = add_row(RowKind::kDrop, {{voltage, {}, 1}, {end, {}, draw_complex(0.05) - 1.0}, {current}},
+                        draw_admittances(end), 0, Vector2{1e-10, 1e-10});
+    drop.capacity = 0;
+    add_to_balances(drop);
+    (*terms_)[term].variable = voltage;
   }
 
   void add_branch(Index node, Index parent) {
