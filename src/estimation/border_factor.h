@@ -38,6 +38,19 @@ struct Fragment {
   void add_sources(int count) { source_count = static_cast<std::uint8_t>(std::min(source_count + count, 2)); }
 };
 
+// What the rows of a complete island say about the voltage of its reference bus (islands.h).
+struct IslandFactor {
+  Id bus_id = 0;
+  std::uint8_t conductor = 0;  // these two are as in Variable, and the next two as in Fragment
+  std::uint8_t phase = 0;
+  bool has_frame = false;
+  bool has_level = false;
+  // These three are as in BorderFactor, with rows of zeros up to two rows.
+  Complex value;
+  std::array<double, 6> matrix{};
+  std::array<Residue, 4> generic_matrix{};
+};
+
 // All that a level's rows say about its border variables.
 struct BorderFactor {
   PassSettings settings;
@@ -58,6 +71,7 @@ struct BorderFactor {
   // The branches between feeders that are reported open, although a sensor shows a flow in them. Ascending.
   std::vector<Id> loaded_open_branch_ids;
   std::vector<TieSide> tie_sides;  // whose other side is beyond the level
+  std::vector<IslandFactor> islands;
 
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerVariable * column_count; }
   [[nodiscard]] MatrixView<const double> get_matrix() const {
@@ -119,6 +133,12 @@ struct LinearSolution {
   std::vector<double> covariance_root;  // square and row-major; covariance = L L'
 };
 
+// The answer to one IslandFactor.
+struct IslandSolution {
+  std::array<double, 2> steps{};
+  std::array<double, 4> covariance_root{};
+};
+
 // The answer to one BorderFactor.
 struct Correction {
   std::vector<VariableSolution> variables;
@@ -127,10 +147,11 @@ struct Correction {
   std::vector<Id> loaded_open_branch_ids;  // of the whole network
   std::vector<TieFinding> tie_findings;
   std::vector<BusShift> bus_shifts;
+  std::vector<IslandSolution> islands;
 
   [[nodiscard]] bool matches_factor(const BorderFactor& factor) const {
     return variables.size() == factor.variables.size() && verdicts.size() == factor.rows.size() &&
-           columns.steps.size() == factor.get_unknown_count();
+           columns.steps.size() == factor.get_unknown_count() && islands.size() == factor.islands.size();
   }
 };
 

@@ -210,6 +210,11 @@ void visit_members(Record& record, const Visitor& visit) {
               record.other_side.covariance, record.is_consistent);
   } else if constexpr (std::is_same_v<Record, TieOutcome>) {
     visit_all(record.log_odds, record.has_open_branch, record.open_branch_id, record.port_shift, record.head_shift);
+  } else if constexpr (std::is_same_v<Record, IslandFactor>) {
+    visit_all(record.bus_id, record.conductor, record.phase, record.has_frame, record.has_level, record.value,
+              record.matrix, record.generic_matrix);
+  } else if constexpr (std::is_same_v<Record, IslandSolution>) {
+    visit_all(record.steps, record.covariance_root);
   } else if constexpr (std::is_same_v<Record, BusShift>) {
     visit_all(record.bus_id, record.shift, record.probability);
   } else {
@@ -324,6 +329,7 @@ std::string encode_factor(const BorderFactor& factor) {
   encode_records(factor.rows, *message.mutable_rows());
   encode_records(factor.terms, *message.mutable_terms());
   encode_records(factor.tie_sides, *message.mutable_tie_sides());
+  encode_records(factor.islands, *message.mutable_islands());
   message.set_column_count(factor.column_count);
   message.set_contradiction_count(factor.contradiction_count);
   message.set_has_many_feeders(factor.has_many_feeders);
@@ -351,6 +357,7 @@ BorderFactor decode_factor(std::string_view bytes) {
   factor.loaded_open_branch_ids.assign(message.loaded_open_branch_ids().begin(),
                                        message.loaded_open_branch_ids().end());
   factor.tie_sides = decode_records<TieSide>(message.tie_sides());
+  factor.islands = decode_records<IslandFactor>(message.islands());
   validate_factor(factor);
   factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1, Scaling::kByColumn);
   factor.generic_matrix =
@@ -364,6 +371,7 @@ std::string encode_correction(const Correction& correction) {
   encode_records(correction.verdicts, *message.mutable_verdicts());
   encode_records(correction.tie_findings, *message.mutable_tie_findings());
   encode_records(correction.bus_shifts, *message.mutable_bus_shifts());
+  encode_records(correction.islands, *message.mutable_islands());
   message.mutable_loaded_open_branch_ids()->Assign(correction.loaded_open_branch_ids.begin(),
                                                    correction.loaded_open_branch_ids.end());
   message.mutable_steps()->Assign(correction.columns.steps.begin(), correction.columns.steps.end());
@@ -387,7 +395,8 @@ Correction decode_correction(std::string_view bytes) {
                         decode_records<Verdict>(message.verdicts()),
                         {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()},
                         decode_records<TieFinding>(message.tie_findings()),
-                        decode_records<BusShift>(message.bus_shifts())};
+                        decode_records<BusShift>(message.bus_shifts()),
+                        decode_records<IslandSolution>(message.islands())};
   require_consistent(correction.columns.covariance_root.size() == size * size, "covariance_root");
   return correction;
 }

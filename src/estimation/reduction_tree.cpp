@@ -8,6 +8,7 @@
 #include "estimation/area_range.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/tie_scoring.h"
+#include "estimation/islands.h"
 #include "estimation/report/metered_overloads.h"
 #include "estimation/substation_solver.h"
 
@@ -117,12 +118,16 @@ Reduction::Reduction(std::span<const BorderFactor* const> factors, std::span<con
   problem.is_tree_node = true;
   close_stale_boundaries(problem, stale_bus_ids);
   level_ = create_level(std::move(problem), partitions);
+  if (DetachedFactor::has_islands(level_->get_factor(), factors))
+    detached_factor_ = std::make_shared<const DetachedFactor>(level_->get_factor(), factors);
 }
 
 Reduction::Reduction(std::span<const BorderFactor* const> factors, PartitionCache& partitions)
     : level_(create_level(sweep_factors(factors, partitions), partitions)) {}
 
-const BorderFactor& Reduction::get_factor() const { return level_->get_factor(); }
+const BorderFactor& Reduction::get_factor() const {
+  return detached_factor_ ? detached_factor_->get_factor() : level_->get_factor();
+}
 
 std::vector<Correction> Reduction::expand_correction(const Correction& correction) const {
   if (!correction.matches_factor(get_factor())) {
@@ -130,9 +135,15 @@ std::vector<Correction> Reduction::expand_correction(const Correction& correctio
                      correction.variables.size(), correction.verdicts.size(), get_factor().variables.size(),
                      get_factor().rows.size());
   }
+  return detached_factor_ ? solve_level(detached_factor_->attach_islands(correction)) : solve_level(correction);
+}
+
+std::vector<Correction> Reduction::solve_level(const Correction& correction) const {
   LevelSolution solution = level_->solve(correction);
   add_metered_border_powers(level_->get_problem(), local_partition_, solution);
-  return round_corrections(level_->get_problem(), distribute_corrections(*level_, std::move(solution), correction));
+  std::vector<Correction> corrections = distribute_corrections(*level_, std::move(solution), correction);
+  distribute_island_solutions(correction.islands, level_->get_problem().children, corrections);
+  return round_corrections(level_->get_problem(), std::move(corrections));
 }
 
 TreeLeaf describe_leaf(const BorderFactor& factor, Index area) {

@@ -7,6 +7,7 @@
 
 namespace gridse::estimation {
 
+class DetachedFactor;
 class Level;
 class PartitionCache;
 struct Partition;
@@ -27,9 +28,12 @@ class Reduction {
  private:
   // Sets local_partition_.
   Problem sweep_factors(std::span<const BorderFactor* const> factors, PartitionCache& partitions);
+  // `correction` answers the factor of level_.
+  [[nodiscard]] std::vector<Correction> solve_level(const Correction& correction) const;
 
   std::shared_ptr<const Partition> local_partition_;
   std::shared_ptr<const Level> level_;
+  std::shared_ptr<const DetachedFactor> detached_factor_;  // only in an inner node with islands
 };
 
 // A node has either factors or children. Only the root can have neither.

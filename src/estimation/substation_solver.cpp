@@ -2,6 +2,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/tie_scoring.h"
+#include "estimation/islands.h"
 #include "estimation/report/metered_overloads.h"
 
 namespace gridse::estimation {
@@ -51,7 +52,10 @@ void turn_to_references(const Problem& problem, std::span<VariableSolution> vari
 }  // namespace
 
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const std::stop_token& stop) {
-  Problem problem = stack_factors(factors);
+  const std::vector<BorderFactor> island_factors = create_island_factors(factors);
+  std::vector all_factors(factors.begin(), factors.end());
+  for (const BorderFactor& factor : island_factors) all_factors.push_back(&factor);
+  Problem problem = stack_factors(all_factors);
   problem.is_above_feeders = true;
   problem.is_root = true;
   problem.references = find_references(problem, close_boundaries(problem));
@@ -66,7 +70,13 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   LevelSolution solution = level.solve({});
   add_metered_border_powers(level.get_problem(), partition, solution);
   turn_to_references(level.get_problem(), solution.variables);
-  return round_corrections(level.get_problem(), distribute_corrections(level, std::move(solution), {}));
+  std::vector<Correction> corrections =
+      round_corrections(level.get_problem(), distribute_corrections(level, std::move(solution), {}));
+  std::vector<IslandSolution> islands(island_factors.size());
+  std::ranges::transform(std::span(corrections).last(islands.size()), islands.begin(), get_island_solution);
+  corrections.resize(factors.size());
+  distribute_island_solutions(islands, level.get_problem().children, corrections);
+  return corrections;
 }
 
 }  // namespace gridse::estimation

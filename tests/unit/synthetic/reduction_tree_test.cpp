@@ -7,6 +7,7 @@
 #include <deque>
 #include <map>
 
+#include "estimation/factor_codec.h"
 #include "estimation/feeder_estimator.h"
 #include "estimation/level/level.h"
 #include "estimation/level/weight_updates.h"
@@ -76,11 +77,100 @@ class GroupFactors {
 
   [[nodiscard]] std::span<const BorderFactor* const> get_factors() const { return factors_; }
 
+  [[nodiscard]] const std::deque<BorderFactor>& get_feeder_factors() const { return feeder_factors_; }
+
  private:
   std::deque<BorderFactor> feeder_factors_;
   std::deque<Reduction> groups_;
   std::vector<const BorderFactor*> factors_;
 };
+
+void expect_equal_voltages(const BorderFactor& factor, const Correction& actual, const Correction& expected) {
+  for (std::size_t index = 0; index < factor.variables.size(); ++index) {
+    if (!factor.variables[index].is_voltage()) continue;
+    const VariableSolution& voltage = expected.variables[index];
+    EXPECT_LT(std::abs(actual.variables[index].value - voltage.value), 0.05 * voltage.magnitude_sigma);
+    EXPECT_NEAR(actual.variables[index].magnitude_sigma, voltage.magnitude_sigma, 0.01 * voltage.magnitude_sigma);
+    EXPECT_EQ(actual.variables[index].null_entries, voltage.null_entries);
+  }
+}
+
+TEST(ReductionTree, PassesCompleteIslandsOnBesideTheDenseFactor) {
+  constexpr Index kIslandCount = 5;
+  std::deque<GroupFactors> islands;
+  std::vector<const BorderFactor*> factors;
+  for (std::uint64_t seed = 1; seed <= kIslandCount; ++seed) {
+    const auto metering = seed % 2 == 0 ? synthetic::Metering::kSparse : synthetic::Metering::kDense;
+    islands.emplace_back(synthetic::GeneratorOptions{.seed = seed, .scale = 0.02, .metering = metering});
+    std::ranges::copy(islands.back().get_factors(), std::back_inserter(factors));
+  }
+  // The last island has a part in each half, so the first half has dense columns too.
+  std::ranges::rotate(factors, factors.end() - 1);
+  const std::span all(std::as_const(factors));
+  const auto middle = all.begin() + 1 + std::ssize(islands[0].get_factors()) + std::ssize(islands[1].get_factors());
+  const Reduction first_area({all.begin(), middle}, {});
+  const Reduction second_area({middle, middle + std::ssize(islands[2].get_factors())}, {});
+  const std::array areas{&first_area.get_factor(), &second_area.get_factor()};
+  const Reduction region(areas, {});
+  const BorderFactor sent = decode_factor(encode_factor(region.get_factor()));
+  std::vector root_factors(middle + std::ssize(islands[2].get_factors()), all.end());
+  root_factors.push_back(&sent);
+
+  const Correction received = decode_correction(encode_correction(solve_substation(root_factors).back()));
+  const std::vector<Correction> area_corrections = region.expand_correction(received);
+  std::vector<Correction> corrections = first_area.expand_correction(area_corrections[0]);
+  std::ranges::copy(second_area.expand_correction(area_corrections[1]), std::back_inserter(corrections));
+
+  EXPECT_EQ(sent.islands.size(), 3);
+  EXPECT_EQ(sent.column_count, factors[0]->column_count);
+  const std::vector<Correction> flat = solve_substation(factors);
+  for (std::size_t index = 0; index < corrections.size(); ++index)
+    expect_equal_voltages(*factors[index], corrections[index], flat[index]);
+}
+
+TEST(ReductionTree, GroupDefersABoundedNumberOfInjections) {
+  const GroupFactors groups(
+      {.seed = 4, .scale = 1, .metering = synthetic::Metering::kSparse, .conditions = {synthetic::kHarshEffects}});
+  std::vector<const BorderFactor*> members;
+  for (const BorderFactor& factor : groups.get_feeder_factors()) members.push_back(&factor);
+  members.resize(members.size() * 3 / 4);
+  PartitionCache partitions;
+
+  const Reduction group(members, partitions);
+
+  EXPECT_EQ(std::ranges::count(group.get_factor().rows, RowKind::kInjection, &Row::kind), 16);
+}
+
+TEST(ReductionTree, EncodesItsMatricesExactlyInUnderFiveBytesPerEntry) {
+  const GroupFactors groups({.seed = 3, .scale = 1, .conditions = {synthetic::kFieldEffects}});
+  const auto factors = groups.get_factors();
+  const Reduction area(factors.first(factors.size() / 2), {});
+  std::vector root_factors(factors.begin() + (std::ssize(factors) / 2), factors.end());
+  root_factors.push_back(&area.get_factor());
+  BorderFactor factor = area.get_factor();
+  Correction correction = solve_substation(root_factors).back();
+
+  const auto check_matrix = [](auto& message, std::vector<double>& matrix, const auto& encode, const auto& decode) {
+    const std::string bytes = encode(message);
+    EXPECT_EQ(decode(bytes), matrix);
+    const auto nonzero_count = matrix.size() - std::ranges::count(matrix, 0.0);
+    ASSERT_GT(nonzero_count, 500);
+    std::ranges::fill(matrix, 0.0);
+    EXPECT_LT(bytes.size() - encode(message).size(), 5 * nonzero_count);
+  };
+  check_matrix(factor, factor.matrix, encode_factor, [](const auto& bytes) { return decode_factor(bytes).matrix; });
+  check_matrix(correction, correction.columns.covariance_root, encode_correction,
+               [](const auto& bytes) { return decode_correction(bytes).columns.covariance_root; });
+}
+
+TEST(ReductionTree, EncodesAnyDoubleExactly) {
+  const std::vector<double> entries{-0.0, 1e300, 0.1, 0x1p-1070, -3, kInfinity, 1e-300, 0, std::nan("")};
+  const Correction correction{.columns = {{0, 0, 0}, entries}};
+
+  const std::vector<double> decoded = decode_correction(encode_correction(correction)).columns.covariance_root;
+
+  EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(decoded)), std::as_bytes(std::span(entries))));
+}
 
 Posterior solve_problem(const Problem& problem, LinearSystem& system) {
   Posterior posterior;
