@@ -85,6 +85,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [When to stop waiting](cutoffs.md)
 - [Waiting for a stream that may be dead](silent-streams.md)
 - [Attempts that run ahead of a cutoff](speculative-attempts.md)
+- [How the tree coordinates](tree-coordination.md)
 - [Four causes of misses at 4 million buses](skips-at-scale.md)
 - [Twins that always run, or hedging after a delay](twins-or-hedging.md)
 - [Which hedges and feedback rules to keep](timing-mechanisms.md)

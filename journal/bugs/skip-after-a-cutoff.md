@@ -7,6 +7,6 @@ neither is needed: in virtual time, writes of 170 ms suffice for the first case.
 
 The attempt now [runs ahead of the cutoff](../speculative-attempts.md). A stall of all disks for the last 300 ms still cost such a snapshot, because the root's manifest was written after the cutoff.
 With one area, a coordinator now writes the manifest that a confirmation would give as soon as the shards are durable, and omits the second write if its reference is the same.
-Only etcd's append remains, which is repeated beyond the commit cutoff. With several areas the root gets no certificate before the confirmation, so that stall still costs the snapshot.
+Only etcd's append remains, which is repeated beyond the commit cutoff. With several areas the root does the same with [predicted certificates](../tree-coordination.md#speculation) (J38).
 
-Tests: `FaultToleranceTest.StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAfterTheFactorCutoff`, `StalledZoneCostsNoSnapshotIfAllDisksStallFromTheFactorCutoffToTheCommitCutoff` and `AreasTest.SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCutoff`.
+Tests: `FaultToleranceTest.StalledZoneCostsNoSnapshotIfItsWritesOutlastTheTimeAfterTheFactorCutoff`, `StalledZoneCostsNoSnapshotIfAllDisksStallFromTheFactorCutoffToTheCommitCutoff`, `AreasTest.SlowTreeFinishesTheEstimateWithoutAFailedStreamBeforeTheInputCutoff` and `SpeculativeEstimateNeedsNoDiskAndNoCorrectionAfterTheInputCutoff`.

@@ -1,6 +1,7 @@
 #include "area/area_round.h"
 
 #include "area/child_link.h"
+#include "area/cutoff_adjustment.h"
 #include "blob_store/store_selection.h"
 #include "cluster/frame_registry.h"
 
@@ -127,6 +128,14 @@ void AreaRound::advance_selection() {
   }
 }
 
+// Each new offer stops the reduction of the previous one, so a series of them would leave the root without any.
+bool AreaRound::has_time_for_attempt() const {
+  const HostContext& host = round_.host;
+  const std::optional<CommitEntry>& head = host.view.get_heads().commit;
+  return !head || round_.is_root() || host.get_time_ms() <= round_.get_latest_factor_cutoff_time_ms() ||
+         Duration(round_.get_elapsed_ms()) + get_attempt_duration(head->record) <= host.cluster.cutoffs.commit;
+}
+
 bool AreaRound::check_next_attempt_due() {
   if (exclude_unwritable_factors() || exclude_overdue_factors()) {
     return true;
@@ -138,7 +147,8 @@ bool AreaRound::check_next_attempt_due() {
     return are_all_feeders_settled() || round_.check_time_reached(round_.get_factor_cutoff_time_ms());
   }
   const OfferStatus status = current.assess_gaps();
-  return (status.stale_zone_count() > 0 || status.is_better_known()) && are_all_feeders_settled();
+  return (status.stale_zone_count() > 0 || status.is_better_known()) && has_time_for_attempt() &&
+         are_all_feeders_settled();
 }
 
 // A worker starts a pass by itself once it has a slice of every stream. Any other pass needs a request.

@@ -63,6 +63,7 @@ class AreaRound final : public RangeRound {
   void request_factors(const FeederPredicate& is_selected, bool names_sources = true);
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
+  [[nodiscard]] bool has_time_for_attempt() const;
   bool check_next_attempt_due();
   bool exclude_overdue_factors();
   bool exclude_unwritable_factors();

@@ -8,10 +8,6 @@ constexpr int kAttemptDurationCount = 3;
 
 Duration add_margin(Duration attempt_duration) { return attempt_duration * 3 / 2; }
 
-Duration get_attempt_duration(const CommitRecord& head) {
-  return Duration(head.attempt_durations_ms().empty() ? 0 : std::ranges::min(head.attempt_durations_ms()));
-}
-
 Cutoffs reserve_duration(const Cutoffs& configured, Duration duration) {
   const Duration shift =
       std::clamp(configured.factors + duration - configured.commit, Duration(0), configured.inputs / 2);
@@ -43,6 +39,10 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
   if (durations_ms.size() > kAttemptDurationCount) {
     durations_ms.erase(durations_ms.begin());
   }
+}
+
+Duration get_attempt_duration(const CommitRecord& head) {
+  return Duration(head.attempt_durations_ms().empty() ? 0 : std::ranges::min(head.attempt_durations_ms()));
 }
 
 Duration compute_reserved_duration(const CommitRecord& head) { return add_margin(get_attempt_duration(head)); }

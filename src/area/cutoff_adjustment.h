@@ -10,7 +10,8 @@ namespace gridse::protocol {
 // Sets record.attempt_durations_ms from those of `previous`, the record before it.
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record);
 
-// Returns the measured duration of an attempt with a margin, or 0 before the first.
+// Return the measured duration of an attempt, without and with a margin, or 0 before the first.
+Duration get_attempt_duration(const CommitRecord& head);
 Duration compute_reserved_duration(const CommitRecord& head);
 
 Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head);

@@ -435,6 +435,26 @@ TEST(AreasTest, EarlyCutoffsOfASlowTreeAwaitTheUsualFramesAndTheirPasses) {
   EXPECT_EQ(solve_digests.size(), 1);
 }
 
+TEST(AreasTest, PassesThatEndTooLateForASlowTreeCostOnlyTheirZones) {
+  GeneratedCluster cluster(12, 3000);
+  cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return Duration(name.starts_with("gateway") ? 1 : 85);
+  };
+  cluster.publish_generated_snapshot();
+  // From the third area on, the factors arrive in turn, from 940 ms.
+  cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const protocol::Envelope& message) {
+    std::int64_t delay_ms = 1;
+    for (const protocol::FactorReport& report : message.factor_batch().reports()) {
+      if (report.area() >= 2) {
+        delay_ms = std::max<std::int64_t>(
+            delay_ms, report.snapshot_id() + 880 + (30 * report.area()) - cluster.simulation.get_time_ms());
+      }
+    }
+    return std::vector{Duration(delay_ms)};
+  };
+  EXPECT_EQ(cluster.read_estimate(cluster.send_generated_snapshot(), "table=zones").value("reason", ""), "");
+}
+
 // Late frames delay the speculation, in their own snapshot and in the next.
 TEST(AreasTest, SlowSpeculativeAttemptsMoveTheCutoffsBeforeASkip) {
   GeneratedCluster cluster(12, 3000);
