@@ -128,7 +128,7 @@ void AreaRound::advance_selection() {
   }
 }
 
-// Each new offer stops the reduction of the previous one, so a series of them would leave the root without any.
+// An attempt that cannot finish would only take the cores from the one that can.
 bool AreaRound::has_time_for_attempt() const {
   const HostContext& host = round_.host;
   const std::optional<CommitEntry>& head = host.view.get_heads().commit;

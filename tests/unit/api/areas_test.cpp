@@ -435,14 +435,18 @@ TEST(AreasTest, EarlyCutoffsOfASlowTreeAwaitTheUsualFramesAndTheirPasses) {
   EXPECT_EQ(solve_digests.size(), 1);
 }
 
-TEST(AreasTest, PassesThatEndTooLateForASlowTreeCostOnlyTheirZones) {
+TEST(AreasTest, PassesThatEndTooLateForASlowTreeStartNoFurtherSolve) {
   GeneratedCluster cluster(12, 3000);
   cluster.simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
     return Duration(name.starts_with("gateway") ? 1 : 85);
   };
   cluster.publish_generated_snapshot();
+  std::set<Digest> solve_digests;
   // From the third area on, the factors arrive in turn, from 940 ms.
   cluster.simulation.get_fault_model().get_message_delays = [&](auto&&, auto&&, const protocol::Envelope& message) {
+    if (const Digest& digest = message.range().request().solve_digest(); !digest.empty()) {
+      solve_digests.insert(digest);
+    }
     std::int64_t delay_ms = 1;
     for (const protocol::FactorReport& report : message.factor_batch().reports()) {
       if (report.area() >= 2) {
@@ -453,6 +457,7 @@ TEST(AreasTest, PassesThatEndTooLateForASlowTreeCostOnlyTheirZones) {
     return std::vector{Duration(delay_ms)};
   };
   EXPECT_EQ(cluster.read_estimate(cluster.send_generated_snapshot(), "table=zones").value("reason", ""), "");
+  EXPECT_EQ(solve_digests.size(), 1);
 }
 
 // Late frames delay the speculation, in their own snapshot and in the next.
