@@ -44,7 +44,15 @@ So a range of 9 to 64 areas has four children, and a larger one two. The shape h
 
 ## Results
 
-RESULTS
+Processes with TLS on five shared cores: 50,000 buses in about 25 areas, nine area nodes, and 1% of the frames absent without notice. Three alternating runs of 16 snapshots, before and after the shape, the hosts and the speculation.
+
+| | Before | After |
+|---|---|---|
+| Median wait at the reader, ms | 1,030; 1,031; 1,022 | 1,012; 1,012; 1,018 |
+| Longest wait, ms | 1,174; a miss; 1,050 | 1,039; 1,034; 1,045 |
+| Area nodes' CPU ms per snapshot | 519; 481; 487 | 461; 437; 448 |
+
+In one traced run of the final code, the first coordinator committed 37 ms after the input cutoff, as a median.
 
 ## Wrong guesses, and what was not built
 
