@@ -143,6 +143,7 @@ void EstimateEncoder::record_publication(const protocol::Publication& publicatio
   if (publication.snapshot_id() <= published_snapshot_id_) return;
   published_snapshot_id_ = publication.snapshot_id();
   std::vector<Future<std::monostate>> encodings;
+  encodings.reserve(urgent_encodings_.size());
   for (const auto& [query, end] : urgent_encodings_) encodings.push_back(end);
   protocol::join_futures(encodings).on_ready([this, snapshot_id = published_snapshot_id_](const auto&) {
     reader_.background_window.record_delivery(snapshot_id);

@@ -10,11 +10,33 @@
 
 namespace gridse::calibration {
 
+// Zone results that are cheap to copy.
+class SharedZones : public std::span<const estimation::ZoneResult> {
+ public:
+  SharedZones() = default;
+  SharedZones(std::shared_ptr<const void> owner, span zones) : span(zones), owner_(std::move(owner)) {}
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  SharedZones(std::vector<estimation::ZoneResult> zones) {
+    const auto owner = std::make_shared<const std::vector<estimation::ZoneResult>>(std::move(zones));
+    *this = {owner, *owner};
+  }
+
+  // Replaces the zones by copies, and calls edit(ZoneResult&) for each.
+  void edit_zones(const auto& edit) {
+    std::vector<estimation::ZoneResult> zones(begin(), end());
+    std::ranges::for_each(zones, edit);
+    *this = std::move(zones);
+  }
+
+ private:
+  std::shared_ptr<const void> owner_;
+};
+
 // One feeder of a published estimate.
 struct PublishedFeeder {
   FeederCase inputs;  // with its calibration, but without causes
   grid::Tolerances tolerances;
-  std::vector<estimation::ZoneResult> zones;
+  SharedZones zones;
   std::int64_t snapshot_id = 0;
 };
 

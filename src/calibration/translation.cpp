@@ -109,10 +109,10 @@ PublishedFeeders translate_feeders(PublishedFeeders feeders, const grid::Element
       zone.feeder_id = plan->id;
       translate_zone(zone, mapping);
     }
-    for (estimation::ZoneResult& zone : feeder.zones) {
+    feeder.zones.edit_zones([&mapping](estimation::ZoneResult& zone) {
       for (auto& state : zone.rejected_states) state.element_id = translate_or_retire_id(state.element_id, mapping);
       for (auto& cause : zone.causes) cause.element_id = translate_or_retire_id(cause.element_id, mapping);
-    }
+    });
     feeder.inputs.plan = plan;
     translated[plan->id] = std::move(feeder);
   }

@@ -30,7 +30,7 @@ PublishedFeeders split_group(const FeederEstimate& group, const Selections& sele
         feeders[plan->id] = {{apply_calibration(merge_selected_proposals(selections.at(plan->id).proposals), plan),
                               std::make_shared<const std::vector<grid::Reading>>(first_reading, reading)},
                              decode_tolerances(inputs.tolerances()),
-                             {first_result, result},
+                             {group.shard, {first_result, result}},
                              snapshot_id};
     for (const estimation::ZoneResult& zone : feeder.zones) {
       if (zone.status == estimation::ZoneStatus::kStale) {

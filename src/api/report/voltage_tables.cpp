@@ -24,7 +24,6 @@ BusRow make_bus_row(const SelectedZone& zone, const grid::PlanNode& node) {
 
 template <typename Row>
 TableBuilder<Row> start_bus_table(std::vector<Row>& rows) {
-  for (const Row& row : rows) __builtin_prefetch(row.bus);
   sort_by_id(rows);
   TableBuilder table("buses", rows);
   table.add_column("id", &Row::id);

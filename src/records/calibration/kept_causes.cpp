@@ -98,7 +98,7 @@ calibration::PublishedFeeders decode_archive(const KeptCauses::Archive& archive,
   };
   for (const auto& [id, inputs] : calibration::change_readings(calibration::collect_inputs(feeders), restore_reading)) {
     feeders[id].inputs = {inputs.plan, inputs.readings};
-    std::ranges::for_each(feeders[id].zones, [](estimation::ZoneResult& zone) { zone.rejected_values.clear(); });
+    feeders[id].zones.edit_zones([](estimation::ZoneResult& zone) { zone.rejected_values.clear(); });
   }
   return feeders;
 }
