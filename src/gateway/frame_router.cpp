@@ -4,7 +4,7 @@
 
 #include "cluster/areas.h"
 #include "cluster/load_shedding.h"
-#include "cluster/schema/messages.pb.h"
+#include "cluster/readings/frame_list.h"
 #include "common/invariant.h"
 
 namespace gridse::protocol {
@@ -13,55 +13,101 @@ namespace {
 // A task sends one message per worker, so this trades the number of messages against parallelism.
 constexpr std::ptrdiff_t kMinFramesPerSlicingTask = 16;
 
-// By snapshot ID and worker.
-using SliceMessages = std::map<std::pair<SnapshotId, std::string>, Envelope>;
+// The SliceBatches of some jobs, each with one entry per plan.
+class SliceMessages {
+ public:
+  SliceMessages(TopologyVersion model_version, Index area_count, const SlicingJobs& jobs)
+      : model_version_(model_version), area_count_(area_count) {
+    for (const std::shared_ptr<const SlicingJob>& job : jobs) {
+      add_job(*job);
+    }
+  }
+
+  void send_messages(Environment& environment) const {
+    for (const auto& [key, message] : messages_) {
+      environment.send_message(key.second, message.envelope);
+    }
+  }
+
+ private:
+  struct Message {
+    Envelope envelope;
+    // By plan digest.
+    std::map<Digest, int> entry_indices;
+  };
+
+  void add_job(const SlicingJob& job) {
+    const Frame& frame = *job.frame;
+    const FrameIndex readings(job.is_omitted ? std::span<const grid::SensorReading>() : frame.readings);
+    for (const SlicingJob::Delivery& delivery : job.deliveries) {
+      Slice slice = job.is_omitted ? Slice() : delivery.routes->extract_slice(frame.catalog_stream, readings);
+      slice.set_stream(frame.stream);
+      slice.set_frame_digest(frame.digest);
+      for (const std::string& worker : delivery.workers) {
+        SliceBatch::Entry& entry = find_or_add_entry(job, delivery, worker);
+        if (job.is_omitted) {
+          append_frame(frame.stream, frame.digest, *entry.mutable_omitted_frames());
+        } else {
+          *entry.add_slices() = slice;
+        }
+      }
+    }
+  }
+
+  SliceBatch::Entry& find_or_add_entry(const SlicingJob& job, const SlicingJob::Delivery& delivery,
+                                       const std::string& worker) {
+    Message& message = messages_[{job.frame->snapshot_id, worker}];
+    SliceBatch& batch = *message.envelope.mutable_slice_batch();
+    batch.set_snapshot_id(job.frame->snapshot_id);
+    batch.set_model_version(model_version_);
+    batch.set_area_count(area_count_);
+    if (job.tolerances.version() > batch.tolerances().version()) {
+      *batch.mutable_tolerances() = job.tolerances;
+    }
+    const auto [index, is_new] =
+        message.entry_indices.try_emplace(delivery.feeder->plan().digest(), batch.entries_size());
+    SliceBatch::Entry& entry = is_new ? *batch.add_entries() : *batch.mutable_entries(index->second);
+    if (is_new) {
+      *entry.mutable_feeder() = *delivery.feeder;
+      entry.mutable_feeder()->clear_zone_ids();
+    }
+    // A later job may have a newer placement.
+    if (!std::ranges::equal(entry.workers(), delivery.twins)) {
+      entry.mutable_workers()->Assign(delivery.twins.begin(), delivery.twins.end());
+    }
+    return entry;
+  }
+
+  TopologyVersion model_version_;
+  Index area_count_;
+  // By snapshot ID and worker.
+  std::map<std::pair<SnapshotId, std::string>, Message> messages_;
+};
 
 std::size_t count_bytes(const Frame& frame) {
   return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
-}
-
-void add_slices(const SlicingJob& job, TopologyVersion model_version, Index area_count, SliceMessages& messages) {
-  const Frame& frame = *job.frame;
-  const FrameIndex readings(frame.readings);
-  for (const SlicingJob::Delivery& delivery : job.deliveries) {
-    Slice slice = delivery.routes->extract_slice(frame.catalog_stream, readings);
-    slice.set_stream(frame.stream);
-    slice.set_frame_digest(frame.digest);
-    FeederLayout feeder = *delivery.feeder;
-    feeder.clear_zone_ids();
-    for (const std::string& worker : delivery.workers) {
-      SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
-      batch.set_snapshot_id(frame.snapshot_id);
-      batch.set_model_version(model_version);
-      batch.set_area_count(area_count);
-      if (job.tolerances.version() > batch.tolerances().version()) {
-        *batch.mutable_tolerances() = job.tolerances;
-      }
-      SliceBatch::Entry& entry = *batch.add_entries();
-      *entry.mutable_feeder() = feeder;
-      *entry.mutable_slice() = slice;
-      entry.mutable_workers()->Add(delivery.twins.begin(), delivery.twins.end());
-    }
-  }
 }
 
 }  // namespace
 
 FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
                          Index area, std::shared_ptr<const Directory> directory,
-                         std::shared_ptr<const grid::FrameCatalog> catalog)
+                         std::shared_ptr<const grid::FrameCatalog> catalog, std::vector<std::string> area_gateways)
     : environment_(environment),
       view_(view),
       model_version_(model_version),
       area_(area),
       directory_(std::move(directory)),
+      other_gateways_(std::move(area_gateways)),
       trigger_(environment, [this] { route_frames(); }),
       routes_(
           environment, blobs,
           [catalog = std::move(catalog)](const grid::FeederPlan& plan) {
             return std::make_shared<const FeederRoutes>(plan, *catalog);
           },
-          [this] { schedule_routing(); }) {}
+          [this] { schedule_routing(); }) {
+  std::erase(other_gateways_, environment.get_node_name());
+}
 
 std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<Frame> frame) {
   check_invariant(directory_->stream_areas(static_cast<int>(frame->stream)) == area_,
@@ -85,11 +131,20 @@ void FrameRouter::release_frames(SnapshotId last_snapshot_id, const std::functio
   }
 }
 
+void FrameRouter::record_routed_frames(const FrameNotice& notice) {
+  for (int index = 0; const Index stream : notice.frames().streams()) {
+    foreign_frames_[{notice.snapshot_id(), stream}] = notice.frames().fingerprints().at(index++);
+  }
+}
+
 // Workers repeat their requests, which would multiply the load of a gateway whose slices are only late.
 void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
   if (const auto entry = frames_.find({snapshot_id, stream});
       entry != frames_.end() && entry->second.newest_job.expired()) {
-    std::erase_if(entry->second.sent_slices, [&worker](const auto& slice) { return slice.first == worker; });
+    // If the other gateway has failed, all workers lack the slices, and their requests would meet this job.
+    const bool was_omitted = std::exchange(entry->second.has_omitted_slices, false);
+    std::erase_if(entry->second.sent_slices, [&](const auto& slice) { return was_omitted || slice.first == worker; });
+    foreign_frames_.erase(entry->first);
     entry->second.routed_basis = {};
     route_frame(entry->second);
   }
@@ -100,6 +155,7 @@ void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
     waiting_frames_.erase(frames_.begin()->first);
     byte_count_ -= count_bytes(*frames_.extract(frames_.begin()).mapped().frame);
   }
+  foreign_frames_.erase(foreign_frames_.begin(), foreign_frames_.lower_bound({expired_snapshot_id + 1, 0}));
   check_invariant(frames_.empty() == (byte_count_ == 0), "{} frames have {} bytes", frames_.size(), byte_count_);
 }
 
@@ -240,6 +296,7 @@ void FrameRouter::route_frame(FrameState& state) {
   if (std::exchange(state.routed_basis, basis) == basis) {
     return;
   }
+  const bool is_first_job = state.sent_slices.empty();
   std::vector<SlicingJob::Delivery> deliveries;
   for (const FeederLayout* admitted :
        receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, shed_fractions)) {
@@ -264,13 +321,35 @@ void FrameRouter::route_frame(FrameState& state) {
   if (deliveries.empty()) {
     return;
   }
-  auto job =
-      std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries), tolerances});
+  const auto foreign = foreign_frames_.extract({state.frame->snapshot_id, state.frame->stream});
+  const bool is_omitted = is_first_job && foreign && foreign.mapped() == get_frame_fingerprint(state.frame->digest);
+  state.has_omitted_slices |= is_omitted;
+  auto job = std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries),
+                                                           tolerances, is_omitted,
+                                                           is_first_job && !is_omitted && state.routed_basis == basis});
   state.newest_job = job;
   slicing_jobs_.add_item(std::move(job));
 }
 
+void FrameRouter::announce_routed_frames(const SlicingJobs& jobs) {
+  std::map<SnapshotId, Envelope> messages;
+  for (const std::shared_ptr<const SlicingJob>& job : jobs) {
+    if (job->is_complete) {
+      append_frame(job->frame->stream, job->frame->digest,
+                   *messages[job->frame->snapshot_id].mutable_routed_frames()->mutable_frames());
+    }
+  }
+  for (auto& [snapshot_id, message] : messages) {
+    FrameNotice& notice = *message.mutable_routed_frames();
+    notice.set_snapshot_id(snapshot_id);
+    notice.set_model_version(model_version_);
+    notice.add_areas(area_);
+    broadcast_message(environment_, other_gateways_, message);
+  }
+}
+
 void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
+  announce_routed_frames(jobs);
   const std::ptrdiff_t frames_per_task =
       std::max(kMinFramesPerSlicingTask, std::ssize(jobs) / environment_.get_core_count());
   for (auto first = jobs.begin(); first != jobs.end();) {
@@ -279,17 +358,9 @@ void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
     run_task(
         environment_,
         [batch, model_version = model_version_, area_count = directory_->areas_size()] {
-          SliceMessages messages;
-          for (const std::shared_ptr<const SlicingJob>& job : batch) {
-            add_slices(*job, model_version, area_count, messages);
-          }
-          return messages;
+          return SliceMessages(model_version, area_count, batch);
         },
-        [&environment = environment_, batch](const SliceMessages& messages) {
-          for (const auto& [key, message] : messages) {
-            environment.send_message(key.second, message);
-          }
-        });
+        [&environment = environment_, batch](const SliceMessages& messages) { messages.send_messages(environment); });
   }
 }
 

@@ -3,10 +3,15 @@
 // Keeps decoded frames until their snapshot expires, and sends each feeder's slice to the feeder's workers. After a
 // change of topology or placement it sends exactly the slices that a worker has not been sent yet. A router serves
 // the streams of one area of one network model.
+//
+// A source sends each frame to two gateways. A router that knows that the other is sending a frame's slices only names
+// the frame to the workers. No router waits for the other, so a failed gateway delays only the frames that it had
+// begun.
 
 #include <map>
 
 #include "cluster/readings/slices.h"
+#include "cluster/schema/messages.pb.h"
 #include "records/cluster_view.h"
 #include "records/plan_cache.h"
 
@@ -40,19 +45,25 @@ struct SlicingJob {
   std::vector<std::shared_ptr<const Layout>> areas;
   std::vector<Delivery> deliveries;
   ToleranceRecord tolerances;
+  // Another gateway sends these slices.
+  bool is_omitted = false;
+  // It is the first job of the frame, and has all of its slices.
+  bool is_complete = false;
 };
 using SlicingJobs = std::vector<std::shared_ptr<const SlicingJob>>;
 
 class FrameRouter {
  public:
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
-              std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::FrameCatalog> catalog);
+              std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::FrameCatalog> catalog,
+              std::vector<std::string> area_gateways);
 
   // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream. A new frame waits for
   // release_frames.
   std::shared_ptr<const Frame> add_frame(std::shared_ptr<Frame> frame);
   // Passes each waiting frame up to `last_snapshot_id` to `prepare_frame`, oldest first, and routes it.
   void release_frames(SnapshotId last_snapshot_id, const std::function<void(Frame&)>& prepare_frame);
+  void record_routed_frames(const FrameNotice& notice);
   void resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker);
   void remove_frames_up_to(SnapshotId expired_snapshot_id);
   // Removes and returns the frames whose snapshot now has another model.
@@ -77,6 +88,7 @@ class FrameRouter {
     TopologyVersion tolerance_version = 0;
     // The worker and the plan digest of each that has been sent with those tolerances.
     std::vector<std::pair<std::string, Digest>> sent_slices;
+    bool has_omitted_slices = false;
     // Expires when its slices have been sent.
     std::weak_ptr<const SlicingJob> newest_job;
   };
@@ -102,6 +114,7 @@ class FrameRouter {
   void load_routes(const Receivers& receivers);
   void route_frames();
   void route_frame(FrameState& state);
+  void announce_routed_frames(const SlicingJobs& jobs);
   void start_slicing_tasks(const SlicingJobs& jobs);
 
   Environment& environment_;
@@ -109,6 +122,7 @@ class FrameRouter {
   TopologyVersion model_version_;
   Index area_;
   std::shared_ptr<const Directory> directory_;
+  std::vector<std::string> other_gateways_;
   Receivers last_receivers_;
   Trigger trigger_;
   PlanCache<FeederRoutes> routes_;
@@ -117,6 +131,8 @@ class FrameRouter {
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;
   // Those of `frames_` that are not released yet.
   std::map<std::pair<SnapshotId, Index>, std::shared_ptr<Frame>> waiting_frames_;
+  // The fingerprints of the frames that other gateways route.
+  std::map<std::pair<SnapshotId, Index>, std::uint64_t> foreign_frames_;
   std::size_t byte_count_ = 0;
   bool is_ready_ = false;
   // The layout and placement revision whose routes were all in the cache at the monotonic `load_time_`.

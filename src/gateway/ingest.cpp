@@ -119,6 +119,8 @@ class GatewayIngest final : public Ingest {
           std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
     } else if (message.has_overdue_values()) {
       routers_.handle_overdue_values(sender, message);
+    } else if (message.has_routed_frames()) {
+      routers_.handle_routed_frames(message.routed_frames());
     } else if (message.has_frame_query()) {
       repeat_frame_notices();
     } else if (message.has_slice_request()) {

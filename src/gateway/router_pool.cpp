@@ -149,7 +149,8 @@ const AreaModel* RouterPool::find_or_load_area(const TopologyRecord& record, Ind
     if (!catalog || !activation || !mappings) {
       return nullptr;
     }
-    auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog);
+    auto router = std::make_unique<FrameRouter>(environment_, blobs_, view_, version, area, directory, catalog,
+                                                list_area_gateways(area));
     router->schedule_routing();
     auto freezes = std::make_unique<FreezeExchange>(
         environment_, list_area_gateways(area),
@@ -193,6 +194,12 @@ void RouterPool::release_frames(SnapshotId last_snapshot_id, const ReleaseHandle
       mark_frame(model, frame);
       on_release(model, frame);
     });
+  }
+}
+
+void RouterPool::handle_routed_frames(const FrameNotice& notice) const {
+  if (const auto model = models_.find({notice.model_version(), notice.areas().at(0)}); model != models_.end()) {
+    model->second.router->record_routed_frames(notice);
   }
 }
 

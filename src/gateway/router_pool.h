@@ -53,7 +53,8 @@ class RouterPool {
   // Passes `readings` to the models that are loaded now, or until this gateway's areas are.
   void restore_frozen_readings(grid::FrozenReadings readings);
 
-  // Ignores the values of an area that is not loaded.
+  // Both ignore an area that is not loaded.
+  void handle_routed_frames(const FrameNotice& notice) const;
   void handle_overdue_values(const std::string& sender, const Envelope& message) const;
 
   void visit_routers(const std::function<void(FrameRouter&)>& visit) const;

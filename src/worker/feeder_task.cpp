@@ -4,25 +4,32 @@
 #include <ranges>
 
 #include "cluster/areas.h"
+#include "cluster/readings/frame_list.h"
 #include "cluster/stable_hash.h"
 #include "common/invariant.h"
 
 namespace gridse::protocol {
 
-void FeederTask::add_slice(const std::string& gateway, const SliceBatch::Entry& entry) {
+void FeederTask::add_slices(const std::string& gateway, const SliceBatch::Entry& entry) {
   gateways_.insert(gateway);
   is_backup_ = entry.workers(0) != context_.environment.get_node_name();
   backups_.assign(is_backup_ ? entry.workers().end() : entry.workers().begin() + 1, entry.workers().end());
   if (is_backup_) {
     queue_.unawaited_tasks.insert(this);
   }
-  const Slice& slice = entry.slice();
-  const auto existing = slices_.find(slice.stream());
-  if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
-    slices_[slice.stream()] = slice;
-    failed_zone_ids_.clear();
-    have_inputs_changed_ = true;
+  for (const Slice& slice : entry.slices()) {
+    const auto existing = slices_.find(slice.stream());
+    if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
+      slices_[slice.stream()] = slice;
+      failed_zone_ids_.clear();
+      have_inputs_changed_ = true;
+    }
   }
+}
+
+bool FeederTask::has_slice(Index stream, std::uint64_t fingerprint) const {
+  const auto entry = slices_.find(stream);
+  return entry != slices_.end() && get_frame_fingerprint(entry->second.frame_digest()) <= fingerprint;
 }
 
 std::vector<std::string> FeederTask::list_hosts() const {

@@ -49,7 +49,7 @@ class FeederTask {
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
-  void add_slice(const std::string& gateway, const SliceBatch::Entry& entry);
+  void add_slices(const std::string& gateway, const SliceBatch::Entry& entry);
   // Called after a change of `common_inputs`.
   void invalidate_inputs() {
     have_inputs_changed_ = true;
@@ -58,6 +58,8 @@ class FeederTask {
     advance_task();
   }
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
+  // Whether it has the slice of that frame, or of one that takes precedence.
+  [[nodiscard]] bool has_slice(Index stream, std::uint64_t fingerprint) const;
   [[nodiscard]] TaskPriority get_priority() const {
     return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
   }

@@ -7,6 +7,15 @@
 namespace gridse::protocol {
 namespace {
 
+// A gateway omits a slice once the other has begun to cut it, so it may still be on its way.
+constexpr Duration kOmittedSliceTimeout{20};
+
+struct OmittedSlice {
+  Digest plan_digest;
+  Index stream = 0;
+  std::uint64_t fingerprint = 0;
+};
+
 class Worker final : public Role {
  public:
   Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
@@ -133,14 +142,50 @@ class Worker final : public Role {
   }
 
   void handle_slices(const std::string& sender, const SliceBatch& batch) {
-    if (admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
-      for (const SliceBatch::Entry& entry : batch.entries()) {
-        FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
-        task.set_area(entry.feeder().area(), batch.area_count());
-        task.add_slice(sender, entry);
-        task.advance_task();
+    if (!admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
+      return;
+    }
+    std::vector<OmittedSlice> omitted_slices;
+    for (const SliceBatch::Entry& entry : batch.entries()) {
+      FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
+      task.set_area(entry.feeder().area(), batch.area_count());
+      task.add_slices(sender, entry);
+      task.advance_task();
+      for (int index = 0; const Index stream : entry.omitted_frames().streams()) {
+        if (const std::uint64_t fingerprint = entry.omitted_frames().fingerprints().at(index++);
+            !task.has_slice(stream, fingerprint)) {
+          omitted_slices.push_back({entry.feeder().plan().digest(), stream, fingerprint});
+        }
       }
     }
+    if (!omitted_slices.empty()) {
+      context_.environment.set_timer(kOmittedSliceTimeout,
+                                     std::bind_front(&Worker::request_omitted_slices, this, sender, batch.snapshot_id(),
+                                                     std::move(omitted_slices)));
+    }
+  }
+
+  void request_omitted_slices(const std::string& gateway, SnapshotId snapshot_id,
+                              const std::vector<OmittedSlice>& slices) {
+    const auto snapshot = snapshots_.find(snapshot_id);
+    if (snapshot == snapshots_.end()) {
+      return;
+    }
+    std::set<Index> streams;
+    for (const auto& [plan_digest, stream, fingerprint] : slices) {
+      const auto task = snapshot->second.tasks.find(plan_digest);
+      if (task != snapshot->second.tasks.end() && !task->second.has_slice(stream, fingerprint) &&
+          streams.insert(stream).second) {
+        request_slices(gateway, snapshot_id, stream);
+      }
+    }
+  }
+
+  void request_slices(const std::string& gateway, SnapshotId snapshot_id, Index stream) {
+    Envelope message;
+    message.mutable_slice_request()->set_snapshot_id(snapshot_id);
+    message.mutable_slice_request()->set_stream(stream);
+    context_.environment.send_message(gateway, message);
   }
 
   void handle_factor_request(const std::string& sender, const FactorRequest& request) {
@@ -159,10 +204,7 @@ class Worker final : public Role {
       }
     }
     for (const auto& [gateway, stream] : lost_frames) {
-      Envelope message;
-      message.mutable_slice_request()->set_snapshot_id(request.snapshot_id());
-      message.mutable_slice_request()->set_stream(stream);
-      context_.environment.send_message(gateway, message);
+      request_slices(gateway, request.snapshot_id(), stream);
     }
   }
 
@@ -211,7 +253,12 @@ class Worker final : public Role {
     for (int index = 0; index < assignment_.plans_size(); ++index) {
       const BlobReference& plan = assignment_.plans(index);
       const ModelArea area{assignment_.model_version(), assignment_.areas().at(index)};
-      const EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, area, assignment_.calibration());
+      // Readiness does not wait for the causes, but a pass would.
+      EstimatorCache::Pointer estimator = estimators_.find_or_load(plan, area, assignment_.calibration(),
+                                                                   assignment_.causes(), assignment_.load_priors());
+      if (!estimator) {
+        estimator = estimators_.find_or_load(plan, area, assignment_.calibration());
+      }
       is_loaded &= estimator && (!assignment_.is_primary().at(index) || estimators_.precompile_estimator(estimator));
       open_connections(context_.environment, plan.stores());
     }

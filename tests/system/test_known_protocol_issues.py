@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 REASONS = {
+    "PassesDoNotNeedTheKeptCausesOfOtherElements": "the kept causes of all areas are one blob",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
     "OverloadedHostsOfOneAreaCostNoSnapshot": "a range whose hosts are alive is never left out",

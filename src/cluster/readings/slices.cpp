@@ -13,7 +13,8 @@ Digest compute_frame_digest(const grid::FrameCatalog& catalog, std::span<const g
   for (const auto& [sensor, reading] : frame) {
     const std::size_t value_count = (reading.is_usable(0) ? 1 : 0) + (reading.is_usable(1) ? 1 : 0);
     score += value_count * (grid::kOriginNames.size() - static_cast<std::size_t>(reading.origin));
-    packer.append_reading(catalog.get_reading_member(sensor).id, reading);
+    const grid::FrameCatalog::Member& member = catalog.get_reading_member(sensor);
+    packer.append_reading(member.id, reading, member.default_variances[0]);
     if (catalog.is_three_phase()) phases.push_back(static_cast<char>(sensor % grid::kPhaseCount));
   }
   Digest digest = compute_digest(packer.get_bytes());

@@ -196,7 +196,8 @@ void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout)
 }
 
 void WorkerPool::assign_calibration(TopologyVersion model_version, const ToleranceRecord& tolerances) {
-  const std::tuple sources{model_version, tolerances.calibration().digest(), tolerances.load_priors().digest()};
+  const std::tuple sources{model_version, tolerances.calibration().digest(), tolerances.load_priors().digest(),
+                           tolerances.causes().digest()};
   if (std::exchange(assigned_sources_, sources) != sources) {
     for (const auto& [name, worker] : workers_) {
       update_assignment(name);
@@ -222,6 +223,7 @@ void WorkerPool::update_assignment(const std::string& worker) {
   assignment.set_model_version(context_.view.get_heads().topology.value().record.model_version());
   *assignment.mutable_calibration() = context_.view.get_calibration();
   *assignment.mutable_load_priors() = context_.view.get_tolerances().load_priors();
+  *assignment.mutable_causes() = context_.view.get_tolerances().causes();
   assignment.set_digest(compute_digest(assignment.SerializeAsString()));
   if (assignment.digest() != state.assignment.digest()) {
     state.assignment = std::move(assignment);

@@ -67,8 +67,8 @@ class WorkerPool {
   // The result of bundle_feeders, and its argument.
   Layout bundles_;
   std::shared_ptr<const Layout> bundled_layout_;
-  // The model version, and the digests of the calibration and the load priors.
-  std::tuple<TopologyVersion, Digest, Digest> assigned_sources_;
+  // The model version, and the digests of the calibration, the load priors and the causes.
+  std::tuple<TopologyVersion, Digest, Digest, Digest> assigned_sources_;
   bool is_placement_check_due_ = false;
   bool is_writing_placement_ = false;
   bool is_ready_ = false;

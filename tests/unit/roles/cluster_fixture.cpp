@@ -112,6 +112,24 @@ TopologyChangeResult ClusterTest::change_topology(const TopologyChangeRequest& r
       [&](auto callback) { gateways.at("gateway-0")->submit_topology_change(request, callback); });
 }
 
+Digest ClusterTest::keep_unrelated_cause() {
+  KeptCauses causes;
+  causes.add_groups()->add_causes()->set_id(std::numeric_limits<Id>::max());
+  const Blob blob = make_blob(encode_record(causes), kPermanentSnapshotId, cluster.get_node_names(NodeRole::kStore));
+  EXPECT_TRUE(write_blobs({blob}));
+  CalibrationChange change;
+  change.set_action(CalibrationChange::REPLACE_CAUSES);
+  change.set_source_version(read_topology(kInitialTopologyVersion).tolerances().version());
+  *change.mutable_calibration() = blob.reference();
+  EXPECT_EQ(change_topology({.request_id = "causes", .calibration_change = change}).status, IngestStatus::kAccepted);
+  return blob.reference().digest();
+}
+
+bool ClusterTest::has_blob_reply(const Envelope& message, const Digest& digest) {
+  return std::ranges::any_of(message.store().get_reply().blobs(),
+                             [&digest](const Blob& blob) { return blob.reference().digest() == digest; });
+}
+
 TopologyRecord ClusterTest::read_topology(TopologyVersion version) {
   const auto entries = wait_for_result<std::vector<TopologyEntry>>(
       [&](auto callback) { log_reader_.read_topologies(version, 1, callback); });

@@ -47,6 +47,10 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   SnapshotOutcome run_snapshot(int stream_count = ThreeFeederNetwork::kFeederCount);
   TopologyChangeResult change_topology(const TopologyChangeRequest& request);
 
+  // Appends a version whose kept causes concern no element of the network. Returns the digest of their blob.
+  Digest keep_unrelated_cause();
+  static bool has_blob_reply(const Envelope& message, const Digest& digest);
+
   // Expects the bits of the single-process estimator on all frames, under the outcome's topology version.
   void expect_complete_estimate(const SnapshotOutcome& outcome, Duration maximum_wait = kPromptWait);
   AuditReport audit_outcome(const SnapshotOutcome& outcome);

@@ -10,6 +10,17 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
+TEST_F(KnownIssuesTest, DISABLED_PassesDoNotNeedTheKeptCausesOfOtherElements) {
+  start_cluster();
+  const Digest digest = keep_unrelated_cause();
+  drop_messages([digest](auto&&, const std::string& receiver, const Envelope& message) {
+    return receiver.starts_with("worker") && has_blob_reply(message, digest);
+  });
+  const SnapshotOutcome outcome = run_snapshot();
+  EXPECT_EQ(outcome.record.skip_reason(), "");
+  EXPECT_EQ(outcome.get_stale_zones().size(), 0);
+}
+
 // The limit of the simulator's property `availability`, and the longest election that it injects.
 TEST_F(KnownIssuesTest, DISABLED_ElectionAfterASwitchingStormKeepsTheLimitOfOneFault) {
   constexpr Duration kWaitLimit = 750ms;

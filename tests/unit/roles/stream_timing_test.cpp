@@ -153,10 +153,59 @@ TEST_F(StreamTimingTest, BackupRunsAPassThatItsPrimaryReportedWithOtherInputs) {
   const std::vector<std::string> twins =
       find_placed_workers(read_placement(), run_snapshot(2).feeders.back().feeder_id());
   drop_messages([&](auto&&, const auto& receiver, const Envelope& message) {
-    return receiver == twins[0] && std::ranges::any_of(message.slice_batch().entries(),
-                                                       [](const auto& entry) { return entry.slice().stream() == 2; });
+    return receiver == twins[0] && std::ranges::any_of(message.slice_batch().entries(), [](const auto& entry) {
+             return std::ranges::count(entry.slices(), 2U, &Slice::stream) > 0;
+           });
   });
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 0ms}));
+}
+
+class SecondCopyTest : public ClusterTest {
+ public:
+  // Each frame reaches gateway-1 5 ms after gateway-0.
+  SnapshotOutcome run_staggered_snapshot() {
+    const SnapshotId snapshot_id = begin_snapshot();
+    for (const auto& [name, gateway] : gateways) {
+      for (int index = 0; index < ThreeFeederNetwork::kFeederCount; ++index) {
+        const std::string stream = ThreeFeederNetwork::get_stream_name(index);
+        gateway->submit_frame(snapshot_id, stream, grid::encode_binary_frame(network.make_frame(stream, snapshot_id)),
+                              [](const auto&) {});
+      }
+      simulation.run_for(5ms);
+    }
+    return wait_for_outcome(snapshot_id);
+  }
+};
+
+TEST_F(SecondCopyTest, GatewayOmitsTheSlicesThatTheOtherHasSentAndStillReceivesTheShards) {
+  start_cluster();
+  // The passes outlast the arrival of the second copies.
+  simulation.get_fault_model().get_compute_duration = [](const std::string& node_name) {
+    return node_name.starts_with("worker") ? 5ms : 1ms;
+  };
+  std::set<std::string> slice_senders;
+  std::set<std::string> shard_receivers;
+  drop_messages([&](const std::string& sender, const std::string& receiver, const Envelope& message) {
+    for (const SliceBatch::Entry& entry : message.slice_batch().entries()) {
+      if (!entry.slices().empty()) slice_senders.insert(sender);
+    }
+    if (message.has_shard_copies()) shard_receivers.insert(receiver);
+    return false;
+  });
+  expect_complete_estimate(run_staggered_snapshot());
+  EXPECT_THAT(slice_senders, ElementsAre("gateway-0"));
+  EXPECT_THAT(shard_receivers, ElementsAre("gateway-0", "gateway-1"));
+  simulation.get_fault_model() = {};
+}
+
+TEST_F(SecondCopyTest, WorkersRequestOmittedSlicesThatDoNotArrive) {
+  start_cluster();
+  for (const std::string_view receiver_prefix : {"worker-0", "worker-1", "worker-"}) {
+    drop_messages([receiver_prefix](const std::string& sender, const std::string& receiver, const Envelope& message) {
+      return sender == "gateway-0" && receiver.starts_with(receiver_prefix) && message.has_slice_batch();
+    });
+    expect_complete_estimate(run_staggered_snapshot());
+  }
 }
 
 TEST_F(StreamTimingTest, WitnessesRevealAFrameThatOneCoordinatorAndOneWorkerMissed) {

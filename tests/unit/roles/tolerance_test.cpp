@@ -95,5 +95,17 @@ TEST_F(ToleranceTest, OneCoordinatorLearnsAlone) {
   EXPECT_EQ(check_next_snapshot().version(), kInitialTopologyVersion + 1);
 }
 
+using KeptCausesTest = ClusterTest;
+
+TEST_F(KeptCausesTest, WorkersLoadThemBeforeTheFirstFrame) {
+  start_cluster();
+  const Digest digest = keep_unrelated_cause();
+  simulation.run_for(Duration(300));
+  const SnapshotId snapshot_id = begin_snapshot();
+  drop_messages([digest](auto&&, auto&&, const Envelope& message) { return has_blob_reply(message, digest); });
+  send_frames(snapshot_id);
+  expect_complete_estimate(wait_for_outcome(snapshot_id));
+}
+
 }  // namespace
 }  // namespace gridse::protocol
