@@ -134,6 +134,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [One smoother for one to four conductors, and a flat profile](block-smoother.md)
 - [Repeated fits in the table of hypotheses](repeated-fits.md)
 - [A cached layout and cheaper scores for the table of hypotheses](table-layout.md)
+- [Fewer instructions and less memory in the zones](lean-zones.md)
 - [The data path](data-path.md)
 - [Why a worker costs more than the offline estimator](worker-cost.md)
 - [The cost of an idle etcd, and of the stores](idle-cost.md)
