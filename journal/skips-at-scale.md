@@ -64,4 +64,4 @@ A gateway announces a frame only after decoding it. So the likely cause is the e
 They are angle references, which every level passes on to the root, even for an island that is complete. So a network whose substations have their own sources and open ties gets a dense factor with one variable per island.
 At 249 areas a coordinator receives 1,076 kB of factors and takes 41 ms per snapshot, against 10 kB and 2.6 ms at 9. The Cuvara preset is one island, and does not show it.
 
-A level could finish a complete island itself. It would have to fix the reference, turn the angles and score the open ties as the root does, which changes the estimator at its most delicate place. I did not build it.
+A level could finish a complete island itself. It would have to fix the reference, turn the angles and score the open ties as the root does, which changes the estimator at its most delicate place. I did not build it. [The islands now go up beside the factor](tree-arithmetic.md#islands).

@@ -147,6 +147,15 @@ std::vector<Scalar> decode_matrix(const wire::Matrix& message, std::size_t colum
   return entries;
 }
 
+// The lists inside a record are short, and one byte bounds what a decoder allocates for them.
+void visit_size(auto& list, const auto& visit) {
+  if constexpr (requires { list.resize(0); }) {
+    auto size = static_cast<std::uint8_t>(list.size());
+    visit(size);
+    list.resize(size);
+  }
+}
+
 // Calls visit(member) for each scalar member of `record`, at any depth, and visit(span) for the moments of a tie's
 // mode.
 template <typename Record, typename Visitor>
@@ -218,12 +227,7 @@ void visit_members(Record& record, const Visitor& visit) {
   } else if constexpr (std::is_same_v<Record, BusShift>) {
     visit_all(record.bus_id, record.shift, record.probability);
   } else {
-    if constexpr (requires { record.resize(0); }) {
-      // The lists inside a record are short, and one byte bounds what a decoder allocates for them.
-      auto size = static_cast<std::uint8_t>(record.size());
-      visit(size);
-      record.resize(size);
-    }
+    visit_size(record, visit);
     for (auto& element : record) visit_all(element);
   }
 }
