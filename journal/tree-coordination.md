@@ -69,4 +69,17 @@ In one traced run of the final code, the first coordinator committed 37 ms after
 
 In the second run the root had its last offer at 405 to 421 ms of one snapshot, and half of the workers had their corrections at 478. The rest is the slowest gateway (363 ms), the slowest pass (436),
 the downward passes with their writes (until 572), and three writes in sequence: the areas' manifests, the root's, and etcd's, which take about 30 ms together.
-Overlapping the first two would need another wave of messages through the tree. Nothing here ran at 4 million buses.
+Overlapping the first two would need another wave of messages through the tree.
+
+At 4 million buses on 450 one-core machines, 20 of 24 snapshots were hits from a cold start, all but the first four. That run had the other changes of the day, but not the last rule against late offers. In one snapshot:
+
+| Time, ms | What |
+|---|---|
+| 343 | The root has all offers |
+| 410 to 570 | The two halves reduce, for 67 to 124 ms. The slower one ran on the first pair, which also relays heartbeats. The regions have since moved to the last pairs; that is not measured |
+| 575 to 635 | The root solves |
+| 732 | Half of the corrections have left the areas |
+| 805 | Half of the certificates are sent |
+| 1,021 | The last area's certificate. One slow worker held two areas, and their hedges came only at 930 |
+
+So the top reductions' arithmetic remains, on cores that a gateway shares, and the delay of a correction's hedge, which can grow to 150 ms.

@@ -1,5 +1,7 @@
 #include "cluster/node_tree.h"
 
+#include <numeric>
+
 #include "cluster/areas.h"
 #include "cluster/placement/separation.h"
 
@@ -48,7 +50,7 @@ NodeTree::NodeTree(const ClusterDescription& cluster)
       coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
       twin_count_(cluster.get_quorums().twin_count) {}
 
-// The regions continue the areas' cycle through the twins, so the top ones get those with the fewest areas.
+// The regions cycle through the twins from the end. So the top ones get those with the fewest areas and heartbeats.
 const std::vector<std::string>& NodeTree::get_hosts(AreaRange range, Index area_count) const {
   if (range.count == area_count || !has_area_nodes()) {
     return coordinators_;
@@ -58,9 +60,10 @@ const std::vector<std::string>& NodeTree::get_hosts(AreaRange range, Index area_
   }
   std::map<AreaRange, Index>& keys = region_keys_[area_count];
   if (keys.empty()) {
+    const std::size_t set_count = area_nodes_.size() / std::gcd(area_nodes_.size(), twin_count_);
     for (const AreaRange region : list_ranges(area_count)) {
       if (1 < region.count && region.count < area_count) {
-        keys.emplace(region, area_count + keys.size());
+        keys.emplace(region, set_count - 1 - (keys.size() % set_count));
       }
     }
   }

@@ -549,8 +549,8 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
-// Each pair runs an area, and is the parent of gateways, workers and stores. The first two also run a region and are
-// the parents of eight other area nodes. The first one's region is above its area.
+// Each pair runs an area, and is the parent of gateways, workers and stores. The first is also the parent of eight
+// other area nodes. With the others, the hosts of the region above their area fail too.
 TEST(AreasTest, RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching) {
   for (const int pair : {0, 1, 7}) {
     SCOPED_TRACE(pair);
@@ -559,6 +559,12 @@ TEST(AreasTest, RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching) {
     cluster.publish_generated_snapshot();
     for (const int twin : {0, 1}) {
       cluster.simulation.get_node(fmt::format("area-{}", (2 * pair) + twin)).kill();
+    }
+    const protocol::NodeTree tree(cluster.cluster);
+    for (const std::string& name : tree.get_hosts(protocol::find_parent_range({static_cast<Index>(pair), 1}, 12), 12)) {
+      if (pair > 0) {
+        cluster.simulation.get_node(name).kill();
+      }
     }
     cluster.publish_generated_snapshot();
     cluster.open_line_in_area(pair);
