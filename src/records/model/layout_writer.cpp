@@ -60,6 +60,7 @@ LayoutWriter::LayoutWriter(const Directory& directory, Index area, const Layout&
     : directory_(directory), area_(area), stored_(stored), options_(std::move(options)) {
   for (int index = 0; index < base.feeders_size(); ++index) {
     feeders_[base.feeders(index).feeder_id()] = {base.feeders(index), base.contents(index)};
+    group_ids_.emplace(base.contents(index).substation_id(), base.feeders(index).feeder_id());
   }
 }
 
@@ -117,14 +118,13 @@ void LayoutWriter::update_substation(Id substation_id, const std::set<Id>& feede
 
 std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation_id) {
   std::map<Id, FeederContents::Member> members;
-  for (auto entry = feeders_.begin(); entry != feeders_.end();) {
-    if (FeederContents& contents = entry->second.second; contents.substation_id() == substation_id) {
-      for (FeederContents::Member& member : *contents.mutable_members()) {
+  while (const auto group = group_ids_.extract(substation_id)) {
+    if (const auto entry = feeders_.find(group.mapped());
+        entry != feeders_.end() && entry->second.second.substation_id() == substation_id) {
+      for (FeederContents::Member& member : *entry->second.second.mutable_members()) {
         members[member.feeder_id()].Swap(&member);
       }
-      entry = feeders_.erase(entry);
-    } else {
-      ++entry;
+      feeders_.erase(entry);
     }
   }
   return members;
@@ -146,6 +146,7 @@ void LayoutWriter::add_group(FeederContents contents) {
   group.set_feeder_id(group_id);
   group.mutable_streams()->Assign(streams.begin(), streams.end());
   *group.mutable_plan() = plan.members_size() == 1 ? plan.members(0) : add_blob(encode_blob(plan), group_id, expiry_id);
+  group_ids_.emplace(contents.substation_id(), group_id);
   feeders_[group_id] = {std::move(group), std::move(contents)};
 }
 

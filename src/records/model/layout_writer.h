@@ -77,6 +77,8 @@ class LayoutWriter {
   LayoutOptions options_;
   // By feeder ID.
   std::map<Id, std::pair<FeederLayout, FeederContents>> feeders_;
+  // By substation ID: keys of `feeders_`. A group of another substation may have taken one since.
+  std::multimap<Id, Id> group_ids_;
   std::vector<Blob> blobs_;
 };
 
