@@ -303,3 +303,52 @@ A fix needs reports that name their snapshot and expire, and another sign that t
 
 The test is meant to need 7 s for a complete snapshot, but had a fixed cost per megabyte. When the blobs shrank, `dda7979` tripled that to 13,200 ms. At `c3e147b` each store
 receives 0.24 MB per snapshot, which made 3.2 s. The test now derives the cost from the measured bytes. It passed at all nine costs tried from 4,400 to 29,000 ms, with 9 or 10 of 10 published.
+
+## One fraction per area
+
+**Problem.** At 4 million buses any two skips halved all areas, on idle machines ([the bug](bugs/shedding-is-global.md)).
+
+| Evidence for an area's overload | Verdict |
+|---|---|
+| The busy flags of its workers' heartbeats | Not built. They have no duration for the controller, and arrive 100 ms later per level of the tree |
+| The area's busy time, as the root has | Not built. It includes frames that only jitter, so late meters would start and prolong the shedding |
+| **Its waits for due passes and for shards** | Chosen. A wait without a result counts only while some worker is busy or the area already sheds, because an outage looks the same |
+
+A skip remains necessary: an area that only has stale zones harms no other. A network of one area keeps the root's measure, which also sees its coordinators.
+
+The controller was tried in `tests/unit/api/overload/isolation_test.cpp`, with 8 areas of 8 groups. The table has the skips of 24 snapshots at 1.3, 2 and 5 times the capacity.
+
+| Variant | All stores | The workers of area 0, which are most of them |
+|---|---|---|
+| An idle area grows by 1.3 also in a skipped snapshot; the model answered probes at once | 24, 24, 24 | 5, 13, 17 |
+| No growth in a skipped snapshot; an idle area grows to a wait of 700 ms | 18, 18, 24 | 4, 12, 16 |
+| **It must be idle three times first, and one failed recovery counts for all** | 11, 16, 24 | 3, 8, 17 |
+
+The first row's model was wrong for the stores, so only the last step is a clean comparison. The global fraction was not run in this model. At five times the capacity, one group of eight per area and its manifest are
+about all that fits. **Wrong guess:** that an area's short wait shows spare capacity. Areas share stores and workers, and the admitted groups may be those of the fast ones.
+
+**The probe** replaces the test of the full load. In the controller's model, with 0 to 1,100 ms of fixed work, it costs no snapshot in 200. A work time that does not depend on the fraction ends the shedding within 15 snapshots.
+
+### One overloaded node, for a minute
+
+The simulator has 100 areas (`DISABLED_HundredAreas/NodeOverloadTest`), and the node's tasks and messages for one snapshot take 7 s. The processes are
+`benchmarks/node_overload.py worker-0 gateway-0 store-0 area-0 coordinator-0 area-0,area-1`: 40,000 buses in areas of 3,000, on four cores of a machine with a load average of about 70. Each ran once.
+
+| Node | Simulator: complete, of 30 | Processes: hits, of 30 | Wait p50 and maximum, ms | Hits of the next 6 |
+|---|---|---|---|---|
+| Worker | 30 | 30 | 292; 326 | 6 |
+| Gateway | 30 | 30 | 261; 693 | 6 |
+| Store | 30 | 30 | 311; 440 | 6 |
+| Area node | 30 | 30 | 286; 356 | 6 |
+| Coordinator | 30 | 30 | 299; 471 | 6 |
+| Two area nodes that are twins | See below | 30 | 811; 901 | 6 |
+
+The twin does the work, so these runs shed nothing.
+
+### What stands in the way when both twins are overloaded
+
+The root needs a certificate from every area of its solve, and after the factor cutoff there is no time for a second solve through a deep tree.
+
+- **K440.** If only the tasks of both hosts are slow, they stay alive and their factor never comes: 5 of 5 skips in the simulator. Their parent should substitute, as it does for silent hosts.
+- **K441.** Shards that keep arriving until the commit cutoff cost the snapshot: at least two before the shedding starts, and one after each wrong growth. An area that sheds could instead stop waiting for
+  passes after a fixed time. That would drop exactly the groups of its slow workers, and need no controller.

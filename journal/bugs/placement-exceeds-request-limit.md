@@ -7,4 +7,6 @@ A hash of the ID decides where a bundle starts, so a switch that adds or removes
 
 Several keys would need several transactions and a generation, and a blob would need renewals. Both would still grow with the network at every gateway.
 
+The tester's script then timed out for another reason: `LayoutWriter` searched all groups of an area for each substation. With an index, the first placement of 96,000 islands takes 11 s instead of over 150 on a busy machine.
+
 **Tests.** `FeederBundlesTest`. **Cost.** Above the limit, the status lists only a bundle's first feeder, whose measured cost factor stands for all. The format is unchanged.

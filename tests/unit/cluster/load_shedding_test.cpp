@@ -101,7 +101,7 @@ TEST(LoadSheddingTest, ConvergesToTimelyCommitsAndEndsWithTheFirstFastSnapshot) 
     EXPECT_EQ(is_late, index < 3) << index;
     total_work += index >= 25 ? work : Duration(0);
   }
-  EXPECT_NEAR(total_work.count() / 100, 1175, 75);
+  EXPECT_NEAR((total_work / 100).count(), 1175, 75);
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 

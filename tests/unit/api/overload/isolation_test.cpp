@@ -69,7 +69,7 @@ class OverloadedCluster : public SubstationCluster {
         protocol::decode_record<protocol::Manifest>(manifests_.at(head_.last_publication().manifest().digest()));
     std::set<Index> incomplete_areas;
     for (Index area = 0; area < areas_.size(); ++area) {
-      const auto is_missing = [&](const std::string stream) {
+      const auto is_missing = [&](const std::string& stream) {
         return std::ranges::count(manifest.missing_streams(), stream) > 0;
       };
       if (manifest.areas(static_cast<int>(area)).lists_zones() ||
