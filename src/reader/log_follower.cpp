@@ -125,10 +125,24 @@ void LogFollower::start_polling(Duration period) {
 void LogFollower::handle_message(const Envelope& message) {
   if (message.has_commit_notice()) {
     observe_commit(decode_entry<CommitRecord>(message.commit_notice().record(), message.commit_notice().revision()));
+  } else if (message.has_topology_notice()) {
+    for (const std::string& bytes : message.topology_notice().earlier_records()) {
+      keep_topology(decode_record<TopologyRecord>(bytes));
+    }
+    keep_topology(decode_record<TopologyRecord>(message.topology_notice().record()));
   } else if (const HeartbeatReply& reply = message.heartbeat_reply(); reply.probe_id() != 0) {
     announced_id_ = std::max(announced_id_, reply.decided_snapshot_id());
     reply_time_ = environment_.get_monotonic_time();
     ready_reply_time_ = reply.unready_reason().empty() ? reply_time_ : ready_reply_time_;
+  }
+}
+
+void LogFollower::keep_topology(const TopologyRecord& record) {
+  TopologyRecord& entry = recent_topologies_[record.version()];
+  recent_topology_bytes_ += record.ByteSizeLong() - entry.ByteSizeLong();
+  entry = record;
+  while (recent_topologies_.size() > kRecordsPerRead || recent_topology_bytes_ > kLogPageBytes) {
+    recent_topology_bytes_ -= recent_topologies_.extract(recent_topologies_.begin()).mapped().ByteSizeLong();
   }
 }
 
@@ -174,13 +188,18 @@ Future<SnapshotId> LogFollower::read_first_id() {
 }
 
 Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion> version) {
-  return read_heads().then([this, version](const LogHeads& heads) {
+  const auto load_update = [this](const TopologyRecord& record) {
+    return load_updates(log_reader_, {record}).then([](const auto& records) { return records.front(); });
+  };
+  // A record never changes. Without this, each area's alarms would cost etcd a write and a read per snapshot.
+  if (version && recent_topologies_.contains(*version)) return load_update(recent_topologies_.at(*version));
+  return read_heads().then([=, this](const LogHeads& heads) {
     if (!heads.topology) {
       throw UnavailableError("the coordinators have not stored the network yet");
     }
     const TopologyRecord& newest = heads.topology->record;
     if (!version || version == newest.version()) {
-      return load_updates(log_reader_, {newest}).then([](const auto& records) { return records.front(); });
+      return load_update(newest);
     }
     if (version < kInitialTopologyVersion || version > newest.version()) {
       throw NotFoundError(fmt::format("topology version {} does not exist; the versions are {} to {}", *version,

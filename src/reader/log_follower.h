@@ -38,8 +38,6 @@ class LogFollower {
   // Estimates before this snapshot have expired, according to the newest record seen.
   [[nodiscard]] SnapshotId get_first_retained_id() const { return first_retained_id_; }
 
-  // Returns the last snapshot of the followed records, or 0 before the first.
-
   // The end of the verified hash chain; 0 before the first record.
   [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
 
@@ -63,6 +61,7 @@ class LogFollower {
  private:
   Future<std::vector<TopologyRecord>> read_stored_topologies(TopologyVersion first_version,
                                                              TopologyVersion last_version);
+  void keep_topology(const TopologyRecord& record);
   void observe_commit(const CommitEntry& entry);
   void append_commit(const CommitEntry& entry);
   void fetch_next_commits();
@@ -76,6 +75,9 @@ class LogFollower {
   std::function<void(const CommitRecord&)> commit_observer_;
   // The end of the verified hash chain, by snapshot_id, without gaps.
   std::map<SnapshotId, CommitEntry> recent_;
+  // From the newest notices, so with gaps.
+  std::map<TopologyVersion, TopologyRecord> recent_topologies_;
+  std::size_t recent_topology_bytes_ = 0;
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
   SnapshotId observed_id_ = 0;
   // The highest that a heartbeat reply has named.

@@ -50,6 +50,30 @@ TEST_F(LogFollowerTest, NoticeCompletesWaitingReadWithoutEtcd) {
   EXPECT_EQ(records.get_value().at(0).snapshot_id(), 2);
 }
 
+TEST_F(LogFollowerTest, OnlyTheNewestNotifiedTopologyVersionsAreReadWithoutEtcd) {
+  const auto encode_version = [](TopologyVersion version) {
+    TopologyRecord record;
+    record.set_version(version);
+    record.set_update_json(std::string(kLogPageBytes / 3, ' '));
+    return encode_record(record);
+  };
+  Envelope notice;
+  for (const TopologyVersion version : {5, 6}) {
+    notice.mutable_topology_notice()->add_earlier_records(encode_version(version));
+  }
+  notice.mutable_topology_notice()->set_record(encode_version(7));
+  follower.handle_message(notice);
+  follower.handle_message(notice);
+
+  for (const TopologyVersion version : {6, 7}) {
+    const auto record = follower.read_topology(version);
+    ASSERT_TRUE(record.is_ready());
+    EXPECT_EQ(record.get_value().version(), version);
+  }
+  EXPECT_FALSE(follower.read_topology(5).is_ready());
+  EXPECT_FALSE(follower.read_topology(std::nullopt).is_ready());
+}
+
 TEST_F(LogFollowerTest, ReadSeesRecordWhoseNoticeWasLost) {
   append_record(2);
   const auto records = follower.read_commits(2, 1);
