@@ -64,6 +64,54 @@ Every snapshot was a hit. The machine's load average rose to over 200 about the 
 
 - **Alarms are still evaluated on an area's gateway.** Evidence from the workers would save the screening, 5.4 ms, and part of one decoding. But the preset has 50 alarms in an area, whose elements need their plans and values anyway,
   and aggregation decodes the same shards. I chose the examinations, which were ten times as large.
-- Ingest is now the largest part, and each frame is decoded on both gateways. A client that reads from both doubles the read path too.
+- Ingest was then the largest part, and each frame is decoded on both gateways. A client that reads from both doubles the read path too.
 - A gateway holds its areas' whole plans, 15 MB each, although a response needs only the nodes.
 - `GET /v1/alarms` reads every area, and so does an area's first claim after a takeover or an activation. The kept causes of all areas are one blob.
+
+## Second round, for release 0.5.0
+
+The goal was 60 ms and half the memory per 40,000 buses for the pair. **Both are missed:** the CPU time fell by 12%, and the memory by 3 to 10%.
+
+`time_breakdown.py --scale 2 --no-trace`, with 9549eddd and the new build at the same time on the same four cores, at a load average of about 60.
+The network is the one that I profiled. The new build also has other changes of those hours, in the allocator and the estimator. Waits on those cores say nothing, so none is given.
+
+| All three gateways, 80,000 buses | Before | After |
+|---|---|---|
+| CPU ms per snapshot | 457; 426; 465 | 403; 371; 411 |
+| Pss, MB | 399; 396; 393 | 386; 356; 366 |
+| Slices, kB per snapshot, in one traced run each | 2,252 | 1,512 |
+
+| By `perf` in the third run, ms per 40,000 buses | Before | After | Change |
+|---|---|---|---|
+| Decoding frames, and their digests | 20.9 | 12.5 | `FrameCatalog` has 40 bytes per sensor, with its default variances. It takes 5.5 MB instead of 13.6 |
+| Cutting slices | 16.1 | 11.1 | The second copy is omitted, and a batch has one `FeederLayout` per plan. A group shares its feeders' routes: 2.5 MB instead of 6.5 |
+| Frozen values | 5.5 | 4.3 | Prefetching |
+| Aggregates | 17.0 | 11.8 | Inlining, and no complex division by a ratio of 1 |
+| Responses | 10.8 | 8.7 | Mostly the allocator's fewer page faults, I assume |
+| Decoding shards and layouts | 15.8 | 16.0 | |
+| The solves of examinations | 27.3 | 26.0 | |
+| Main threads, with the frozen values | 98.8 | 87.9 | Fewer slices, shared zone results, one preload per layout |
+| All | 230 | 201 | |
+
+**Omitted slices.** A gateway tells the other which frames it begins to cut. The other then only names such a frame to the workers, which request a slice that has not arrived after 20 ms.
+Nobody waits for a notice, so gateways that run in step both send, and a dead one costs nothing. The workers sent 62 requests in 16 snapshots, each with about 430 frames.
+A frame that a gateway has announced but not delivered, as over a broken link to the worker, is 20 ms later than before.
+
+**Not measured,** because four cores do not use them: the I/O threads for large frames, which should take 4 ms per area from a main thread. Nor is the delay of 20 ms for the later notices of a burst.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Sensors with equal sigmas share their variances | Decoding fell only from 13.9 to 11.5 ms: the preset has too many different sigmas, so each lookup missed the cache. With the variances in the sensor's entry, and prefetching, it takes 6.6 |
+| A `Form` in one register, against a stall in store forwarding | 7.8 and 8.0 ms for the coding of slices. Its two divisions per value remain |
+| Prefetching the buses of a response | No change. The rows are read in the order of their IDs |
+| Sending the overdue values after a quarter of the period | The other gateway learns of a verdict 400 ms later, which a test noticed, for about 2 ms |
+
+### What stands in the way
+
+- **No part is above 13%, and most wait for memory.** `perf annotate` puts half or more of several loops on the first load of an element.
+- The replayer sends every frame to both gateways, and reads every estimate from both. So each decodes the frames and shards, and encodes the responses: about 30 ms per area are the second copy. Only a client that delays its second request can avoid that.
+- The second gateway must decode a frame even if it omits the slices, because its verdicts on frozen values need the history.
+- The examinations of the first 24 snapshots take 26 ms, and about 10 more on the main thread. They follow the estimator's speed.
+- Of the heap per area and gateway, the plans take 15.5 MB, the histories of the values 7, and the decoded shards and responses about 9.

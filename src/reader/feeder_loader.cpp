@@ -26,12 +26,12 @@ PublishedFeeders split_group(const FeederEstimate& group, const Selections& sele
     if (!selections.contains(plan->id)) {
       continue;
     }
-    calibration::PublishedFeeder& feeder =
-        feeders[plan->id] = {{apply_calibration(merge_selected_proposals(selections.at(plan->id).proposals), plan),
-                              std::make_shared<const std::vector<grid::Reading>>(first_reading, reading)},
-                             decode_tolerances(inputs.tolerances()),
-                             {group.shard, {first_result, result}},
-                             snapshot_id};
+    calibration::PublishedFeeder& feeder = feeders[plan->id];
+    feeder.inputs = {apply_calibration(merge_selected_proposals(selections.at(plan->id).proposals), plan),
+                     std::make_shared<const std::vector<grid::Reading>>(first_reading, reading)};
+    feeder.tolerances = decode_tolerances(inputs.tolerances());
+    feeder.zones = {group.shard, {first_result, result}};
+    feeder.snapshot_id = snapshot_id;
     for (const estimation::ZoneResult& zone : feeder.zones) {
       if (zone.status == estimation::ZoneStatus::kStale) {
         feeder.inputs.stale_zone_ids.push_back(zone.id);
