@@ -18,3 +18,6 @@ A feeder's table does not see the main transformer's sensor, so in two of them t
 **Cost.** One fit of the table per probable fault, and 4 bytes per border variable between nodes. Stored estimates keep their format.
 
 **Test.** `test_loadings_cover_a_listed_fault_of_a_flow_sensor`.
+
+**Later (K331).** Two standard deviations, and at most twice the shift, missed a load at three times its prior. The error bars now cover 4.5, up to four times the shift. On fresh seeds, 3 of 135 cases on IEEE 13 still fail, against 5,
+and none of 104 on IEEE 123. In those, a sensor reads 1.5 or 2 times too high in all phases, and another line takes the error.

@@ -11,7 +11,9 @@ The report's guess, that the border downstream counts as a tie, was wrong.
 **Fix.** The base layout marks where the supply enters such a feeder, and the plan marks the foreign bus there (`PlanBus::is_upstream`). All conductors of a head branch's buses count as its ends.
 Naming a part after its head branch would have needed no new field, but changes feeder IDs, and does not help the file's own feeders.
 
-**What remains.** A feeder hears only its direct neighbors, so an outage that only a part two borders away shows leaves the part between unflagged (K231). A part that switching supplies from its far end keeps its root.
+**Later (K231).** A feeder heard only its direct neighbors, so a part two borders from the sensors stayed unflagged. On the way down, each level now passes the odds through its children that are single feeders (`pass_outages_downstream`).
+
+**What remains.** The odds do not pass through a group or an area of several feeders and out of it again. A part that switching supplies from its far end keeps its root.
 
 **Test.** `test_outage_is_found_in_each_part_of_a_split_feeder`.
 

@@ -93,7 +93,6 @@ def test_outage_is_found_in_each_part_of_a_split_feeder(case, is_reversed):
     assert lines[2300] in open_ids and open_ids <= set(lines[2200:2400])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K231: an outage's evidence crosses only one border")
 def test_outage_is_covered_two_borders_from_its_sensors(case):
     estimate, nodes, _ = estimate_split_feeder(case, False, [0, 2200, 2400, 2500])
 

@@ -83,10 +83,7 @@ def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(
     assert PhaseCase(run_gridse, tmp_path).estimate_network(network, truth).count_misleading_values() == 0
 
 
-@pytest.mark.parametrize(
-    "load_factor",
-    [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K331: priors bound it"))],
-)
+@pytest.mark.parametrize("load_factor", [1, 3, 8])
 def test_loading_covers_a_listed_fault_above_a_load_that_exceeds_its_prior(case, load_factor):
     feeder = Feeder(6)
     feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
@@ -106,3 +103,33 @@ def test_loading_covers_a_listed_fault_above_a_load_that_exceeds_its_prior(case,
         pytest.fail(f"the fault of sensor {sensor} is not listed")
     line = estimate.elements[feeder.lines[4]]
     assert estimate.suspect_zones or abs(line["loading"] - true_loading) < 6 * line["loading_sigma"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K331: another lateral takes the error")
+def test_loading_of_another_lateral_covers_a_listed_fault(gridse_binary, run_gridse, reference_data, tmp_path):
+    directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
+    model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
+    network, truth = model.network, model.output["data"]
+    element_ids = {name: int(key) for key, name in network["gridse"]["names"].items()}
+    network["data"]["asym_voltage_sensor"] = [
+        {"id": index + 1, "measured_object": element_ids[name], "u_sigma": 7}
+        for index, name in enumerate(["rg60", "671", "633", "670"])
+    ]
+    sigmas = {"Line.650632": 1.4e4, "Line.670671": 1e4, "Line.632633": 1.6e3, "Line.632670": 1e4}
+    sensors = network["data"]["asym_power_sensor"] = [
+        {"id": index + 5, "measured_object": element_ids[name], "measured_terminal_type": 0, "power_sigma": sigma}
+        for index, (name, sigma) in enumerate(sigmas.items())
+    ]
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(2))
+    for key in ("p_measured", "q_measured"):
+        sensors[2][key] = [2 * value for value in sensors[2][key]]
+
+    estimate = PhaseCase(run_gridse, tmp_path).estimate_network(network, truth)
+
+    if sensors[2]["id"] not in {cause["id"] for cause in estimate.report["causes"]}:
+        pytest.fail("the fault is not listed")
+    for true_line in truth["asym_line"]:
+        line = estimate.elements[true_line["id"]]
+        if line["loading"] is not None and line["loading_sigma"]:
+            assert abs(line["loading"] - true_line["loading"]) < max(6 * line["loading_sigma"], 0.05)

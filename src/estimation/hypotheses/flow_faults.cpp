@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -42,7 +43,8 @@ FlowAlternative compute_alternative(const FeederModel& model, const HypothesisTa
   const AugmentedMatrix posterior = fit.predict_values(probe);
   const double sigma = std::sqrt(std::abs(posterior[0][0] + posterior[1][1]));
   alternative.shift_scale +=
-      std::fmin(2 * sigma / compute_magnitude(exports[node] - table.states[node].export_power), 1);
+      std::fmin(kAlternativeSigmaCount * sigma / compute_magnitude(exports[node] - table.states[node].export_power),
+                kArbitraryLoadRatio - 1);
   return alternative;
 }
 

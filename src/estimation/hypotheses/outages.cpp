@@ -173,7 +173,48 @@ std::map<Index, double> score_border_outages(const FeederModel& model, const Hyp
   return log_odds;
 }
 
+// Raises the odds at the borders that `child` supplies from its border `supply`. Returns whether any have changed.
+bool raise_downstream_odds(const Child& child, const Variable& supply, float odds,
+                           std::span<VariableSolution> variables) {
+  bool has_changed = false;
+  for (auto index = child.variables.begin(); const Variable& variable : child.factor->variables) {
+    auto& sides = variables[*index++].evidence.sides;
+    if (&variable == &supply || variable.fragment != supply.fragment || variable.conductor != supply.conductor)
+      continue;
+    // Both sides of a border can be dependent, as between the parts of a split feeder.
+    const auto is_dependent_neighbor = [&](std::size_t end) {
+      return sides[end].is_dependent && !variable.evidence.sides[end].is_dependent;
+    };
+    const std::size_t own_end = is_dependent_neighbor(0) ? 1 : 0;
+    if (!is_dependent_neighbor(1 - own_end) || odds <= sides[own_end].outage_odds) continue;
+    sides[own_end].outage_odds = odds;
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+bool pass_outage_through_feeder(const Child& child, std::span<VariableSolution> variables) {
+  bool has_changed = false;
+  for (auto index = child.variables.begin(); const Variable& variable : child.factor->variables) {
+    const BorderEvidence& merged = variables[*index++].evidence;
+    for (const std::size_t end : {0, 1}) {
+      const SideEvidence& own = variable.evidence.sides[end];
+      if (const float odds = merged.sides[1 - end].outage_odds;
+          odds > 0 && own.is_dependent && own.outage_log_ratio >= -kSupportingLogRatio)
+        has_changed |= raise_downstream_odds(child, variable, odds, variables);
+    }
+  }
+  return has_changed;
+}
+
 }  // namespace
+
+void pass_outages_downstream(const Problem& problem, std::span<VariableSolution> variables) {
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (const Child& child : problem.children)
+      has_changed |= !child.factor->has_many_feeders && pass_outage_through_feeder(child, variables);
+  }
+}
 
 void sum_supply_readings(std::span<const TableNode> nodes, std::span<SupplyReadings> supplies) {
   for (std::size_t node = supplies.size(); node-- > 0;) {

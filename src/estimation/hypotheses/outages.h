@@ -24,4 +24,8 @@ Outages list_outages(const FeederModel& model, const HypothesisTable& table, std
 void describe_supply(const FeederModel& model, const HypothesisTable& table, const Explanation& explanation,
                      Problem& feeder_problem);
 
+// On the way down: a child of `problem` that is one feeder passes the odds of an outage above it to the feeders that
+// depend on it, unless its own readings refute that.
+void pass_outages_downstream(const Problem& problem, std::span<VariableSolution> variables);
+
 }  // namespace gridse::estimation

@@ -6,6 +6,7 @@
 
 #include "estimation/error_model/significance.h"
 #include "estimation/hypotheses/bus_shifts.h"
+#include "estimation/hypotheses/outages.h"
 #include "estimation/hypotheses/priors.h"
 
 namespace gridse::estimation {
@@ -465,6 +466,7 @@ std::vector<Correction> distribute_corrections(const Level& level, LevelSolution
     if (shift.probability > 0.5 && buses.contains(get_head_key(*sides.at(key).side))) shifts.push_back(shift);
   }
   widen_shared_sigmas(level, shifts, solution.variables);
+  pass_outages_downstream(problem, solution.variables);
   std::vector<Correction> corrections(problem.children.size());
   for (std::size_t child = 0; child < corrections.size(); ++child) {
     corrections[child] = solution.take_correction(problem, child);
