@@ -14,9 +14,9 @@
 |---|---|
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Earlier readings](events-without-evidence.md) would show three quarters of the outages; that is measured, but not built |
 | K280 | It came with the fix for idle generators. Its alarm is back; covering its buses needs earlier readings as an input of the estimate, as for K110 |
-| K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 88 (17 before) |
-| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): 2 of 40 alarms clear |
-| K230, K231, K282 | Backfeed is found by rules for the common connections only, and an outage's evidence crosses one feeder border |
+| K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 135 |
+| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md), whose cases all pass |
+| K230, K282 | Backfeed is found by rules for the common connections only |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K320, K321 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
@@ -27,7 +27,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 
 | Kind | Findings |
 |---|---|
-| Estimates | accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
+| Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
