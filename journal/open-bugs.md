@@ -37,7 +37,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 ## Costs that need another look
 
 - The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5.
-- Held meters still make the factors about 1.9 times as large as without them. limits-2 skipped 3 of 12 snapshots instead of 9, in one run each on busy cores.
+- Held meters still make the groups' factors larger, though [within a bound](tree-arithmetic.md#held-meters). limits-2 no longer skips a snapshot.
 - An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.
 - A study of 40,000 buses takes about 0.9 s instead of 0.33, on busy cores.
 - Early frames wait in the gateway for the previous snapshot.
