@@ -31,7 +31,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
-| Outages | limits-1 to 4, assumptions-2, review-7 and 9 to 14, K15 |
+| Outages | limits-1, 2 and 4, assumptions-2, review-9, 10 and 12 to 14, K15; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37) |
 | Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
 
 ## Costs that need another look
