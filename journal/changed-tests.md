@@ -275,3 +275,14 @@ An independent tester read the changed tests and checks of 1eb97994, and planted
 | Held meters may triple a group's factor, instead of ten times; K113's case passes | Stricter |
 
 The same second reader checked the two tests that a tester tightened, of an opened regulator and of switching per phase. Both keep their assertions, and now compare the backfed phase with the power flow.
+
+## The faster table, smoother and reduction tree
+
+An independent tester read the tests that 9549eddd..cec0cd19 changed beside `src/estimation` and `src/reduction`.
+
+| Change | Verdict |
+|---|---|
+| `SumsStandForTheirDirections` uses `add_common_error`, with a mean of 0 instead of 0.1 | As strict: the limits are the same, and the estimator only ever passed 0 |
+| `MatchesDenseLeastSquaresAndCovariances` has 30 more seeds, with sensor terminals | Stricter: the first 60 problems are unchanged |
+| `DuplicatedAndReorderedMessagesOfADeepTreeChangeNoBit` has twice the areas | Justified: regions now have more children, so a deep tree needs more areas |
+| The marks of K231, K331, K332 and of one case of K330 are removed | Stricter |

@@ -141,6 +141,21 @@ def test_measured_overload_stands_against_the_pseudo_loads_of_any_zone(case, zon
     assert estimate.find_disagreements(network) == {}
 
 
+@pytest.mark.parametrize("p_measured", [2**31 - 1, -(2**31), 1e12])
+@pytest.mark.parametrize("is_flow", [False, True])
+def test_pseudo_value_far_above_the_capacity_is_rejected(case, is_flow, p_measured):
+    feeder = ForecastFeeder()
+    sensor = feeder.add_power_sensor(feeder.lines[40], 1e5) if is_flow else list(feeder.pseudo_values)[40]
+    values = feeder.pseudo_values | {sensor: {"p_measured": p_measured}}
+
+    estimate = feeder.estimate_snapshot(case, values, "--zone-size=10")
+
+    assert estimate.rejected_sensor_ids == {sensor}
+    assert estimate.suspect_zones == []
+    assert estimate.has_magnitude.all()
+    assert estimate.compute_normalized_errors(abs(PowerFlow(feeder.dataset).node_voltages)).max() < 3
+
+
 def test_flow_above_refutes_a_high_flow(case):
     feeder = ForecastFeeder()
     faulty_sensor = feeder.add_power_sensor(feeder.lines[10], 3e4)

@@ -165,7 +165,7 @@ class ProblemBuilder {
       } else if (row.kind == RowKind::kVoltage && reading.is_usable(0)) {
         fill_voltage(source, reading, problem.fragments[problem.get_fragment(row)], row);
       } else if (row.kind != RowKind::kVoltage && is_delivered(reading)) {
-        fill_flow(source, reading, row);
+        fill_flow(source, relabel_impossible_value(source, reading), row);
       }
     }
   }
@@ -309,6 +309,16 @@ class ProblemBuilder {
     return squared_range;
   }
 
+  // No test rejects a pseudo value, and it sets the start point and scales the common errors of its feeder. So one that
+  // its branches cannot carry gets the origin `kMeasured`, and with it a fault test.
+  [[nodiscard]] Reading relabel_impossible_value(const RowSource& source, Reading reading) const {
+    if (reading.origin != Origin::kPseudo || settings_.is_plain || settings_.trusts_pseudo_values) return reading;
+    const Vector2 value{reading.is_usable(0) ? reading.value[0] : 0, reading.is_usable(1) ? reading.value[1] : 0};
+    const double capacity = std::max(source.capacity, source.parallel_capacity);
+    if (sum_entries(value * value) >= square(kHighestMeteredLoading * capacity)) reading.origin = Origin::kMeasured;
+    return reading;
+  }
+
   void fill_flow(const RowSource& source, const Reading& reading, Row& row) const {
     // A branch with both ends at one bus has no drop row, which would carry the tolerances of its admittance.
     if (row.term_count == 1 && !settings_.is_plain) return;
@@ -396,7 +406,7 @@ class ProblemBuilder {
 
   void fill_injection(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
     if (source.appliance_kind.value_or(ApplianceKind::kShunt) != ApplianceKind::kShunt) {
-      fill_appliance(source, reading, vertex, row);
+      fill_appliance(source, relabel_impossible_value(source, reading), vertex, row);
     } else {
       row.variance = Vector2{} + square(floor_factor_ * kBalanceFloor * row.capacity);
       if (zone_->couplings && !source.appliance_kind) row.variance = Vector2{} + compute_leakage_variance(row);
