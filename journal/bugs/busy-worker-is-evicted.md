@@ -6,4 +6,4 @@ Found by a design review (review-10). Heartbeats come from the main thread, so 2
 
 The review proposed a backoff of readmissions, and no eviction while many workers are silent. The first keeps capacity away from a busy cluster. The second delays the recovery from every real failure of several machines.
 
-**Tests.** `EvictionTest`. **Cost.** For up to two minutes after a pause, a dead worker's feeders run on their other twin alone for up to 8 s instead of 2, and are stale that long if both twins die.
+**Tests.** `EvictionTest`. **Cost.** For up to two minutes after a pause, a dead worker's feeders run on their other twin alone for up to 8 s instead of 2. If both twins die, [the timeout is 2 s](pause-delays-replacement-of-twins.md).

@@ -237,15 +237,34 @@ void WorkerPool::send_assignment(const std::string& worker) {
   context_.environment.send_message(worker, message);
 }
 
+std::set<std::string_view> WorkerPool::list_uncovered_workers() const {
+  const Placement& placement = context_.view.get_placement();
+  std::vector<bool> are_silent;
+  for (const std::string& name : placement.workers()) {
+    const auto worker = workers_.find(name);
+    are_silent.push_back(worker == workers_.end() || worker->second.shared_missed_count > kMissedHeartbeatLimit);
+  }
+  std::set<std::string_view> names;
+  for (const FeederPlacement& feeder : placement.feeders()) {
+    if (std::ranges::all_of(feeder.workers(), [&](Index worker) { return are_silent.at(worker); })) {
+      for (const Index worker : feeder.workers()) {
+        names.insert(placement.workers(static_cast<int>(worker)));
+      }
+    }
+  }
+  return names;
+}
+
 // Until the first failure timeout, a worker that has not been heard keeps the status that the placement gives it.
 std::vector<NodeDescription> WorkerPool::get_live_workers() const {
   const auto& placed_names = context_.view.get_placement().workers();
   const std::set<std::string_view> placed_workers(placed_names.begin(), placed_names.end());
+  const std::set<std::string_view> uncovered_workers = list_uncovered_workers();
   std::vector<NodeDescription> live_workers = context_.cluster.get_nodes(NodeRole::kWorker);
   std::erase_if(live_workers, [&](const NodeDescription& node) {
     const WorkerState& worker = workers_.at(node.name);
     return placed_workers.contains(node.name)
-               ? worker.shared_missed_count > eviction_timeout_.get_missed_count_limit()
+               ? eviction_timeout_.is_expired(worker.shared_missed_count, !uncovered_workers.contains(node.name))
                : !worker.has_been_heard || worker.shared_missed_count > kMissedHeartbeatLimit;
   });
   return live_workers;

@@ -45,6 +45,8 @@ class WorkerPool {
   void update_assignment(const std::string& worker);
   void send_assignment(const std::string& worker);
   [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
+  // Returns the workers of the feeders whose twins have all been silent for the failure timeout.
+  [[nodiscard]] std::set<std::string_view> list_uncovered_workers() const;
   void retain_remote_worker(std::vector<NodeDescription>& live_workers) const;
   bool check_idle_phase();
   void update_placement(const Layout& layout);

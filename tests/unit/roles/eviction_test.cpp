@@ -58,6 +58,18 @@ TEST_P(EvictionTest, TimeoutReturnsToItsDefault) {
   EXPECT_EQ(read_placement().workers_size(), kWorkerCount - 1);
 }
 
+TEST_P(EvictionTest, EarlierPauseDoesNotDelayTheReplacementOfBothTwins) {
+  pause_worker(0, Duration(4500));
+  simulation.run_for(Duration(10'000));
+  const Placement placement = read_placement();
+  for (const Index worker : placement.feeders(0).workers()) {
+    simulation.get_node(placement.workers(static_cast<int>(worker))).kill();
+  }
+  simulation.run_for(kFailureTimeout + cluster.period);
+  EXPECT_EQ(read_placement().workers_size(), kWorkerCount - 2);
+  EXPECT_THAT(run_snapshot().get_stale_zones(), testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(, EvictionTest, testing::Values(0, 2));
 
 }  // namespace
