@@ -286,3 +286,15 @@ An independent tester read the tests that 9549eddd..cec0cd19 changed beside `src
 | `MatchesDenseLeastSquaresAndCovariances` has 30 more seeds, with sensor terminals | Stricter: the first 60 problems are unchanged |
 | `DuplicatedAndReorderedMessagesOfADeepTreeChangeNoBit` has twice the areas | Justified: regions now have more children, so a deep tree needs more areas |
 | The marks of K231, K331, K332 and of one case of K330 are removed | Stricter |
+
+## Shedding per area
+
+An independent tester read the changed tests of 159c3937, 041109bd and d369262e.
+
+| Change | Verdict |
+|---|---|
+| `measure_shedding` in `areas_test.cpp` returns the largest fraction of the global and the areas' states | As strict: slow workers must still shed, and a slow tree must shed no area |
+| `StartsAtTheSecondSaturatedSnapshot...` holds the fraction for 8 snapshots instead of 26, and ends within 15 instead of 45 | Stricter on the end. The hold is shorter because the probe starts then, and `ProbesOfALastingOverloadCostNoSnapshot` checks what the hold protected |
+| `ConvergesToTimelyCommits...` permits three skips instead of two in every 32, and checks the mean work time | Stricter. The mean of 100 snapshots replaces the last one, with the same limits |
+| `SlowTreeNeitherStartsNorProlongsShedding` ends the shedding with published snapshots instead of skipped ones | **Weaker, with cause.** Growth in skipped snapshots made areas oscillate ([measured](overload.md#one-fraction-per-area)). So a tree that causes skips now prolongs the shedding until the probe, which `AreaLoadsTest.SheddingEndsWithoutAPublication` covers |
+| The two tests of admitted feeders pass a fraction; `log_reader_test.cpp` stores real records and counts transactions | The same, and stricter |
