@@ -13,5 +13,6 @@ The opening alarm did not rise either: a backfed conductor carries current, and 
 
 **Cost.** A few comparisons per rejected reading. No format changes.
 
-**Later (K283).** That also trusted a 0 beside a working voltmeter. The collector has no inputs, so another voltmeter at the bus refutes it unless that is rejected too, or all readings beyond the bus are zero.
-Inside a loop, a silent second voltmeter can thus hide the undervoltage alarm of an outage; the zone is still suspect.
+**Open (K283).** That also trusts a 0 beside a working voltmeter. The collector has no inputs, so an attempt let any other unrejected voltmeter at the bus refute it, unless a stopped section contained the 0.
+An independent tester showed that a silent or pseudo voltmeter then hid a real outage, in a loop and wherever the 0 was the only reading beyond the opening. No alarm of any kind rose, which is worse than a false unconfirmed one, so it was reverted.
+A fix needs to know whether the other voltmeter has delivered. Test: `UnmeasuredVoltmeterRefutesNoOutageThatOneVoltmeterShows`.

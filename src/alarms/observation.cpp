@@ -1,7 +1,5 @@
 #include "alarms/observation.h"
 
-#include <ranges>
-
 #include "alarms/phase_voltages.h"
 #include "alarms/settings.h"
 #include "estimation/error_model/significance.h"
@@ -60,30 +58,15 @@ void observe_buses(const grid::ZonePlan& plan, const estimation::ZoneResult& res
   }
 }
 
-// Whether another voltmeter at the bus of the rejected sensor `index` is in use. The result does not say whether that
-// one has delivered, so it does not count if all readings beyond the bus are zero.
-bool is_refuted_at_bus(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index index) {
-  const auto get_bus = [&](Index sensor) { return plan.nodes[plan.sensors[sensor].object].bus; };
-  const auto is_witness = [&](Index other) {
-    return plan.sensors[other].kind == grid::SensorKind::kVoltage && !plan.sensors[other].correction.is_faulty &&
-           get_bus(other) == get_bus(index) &&
-           std::ranges::count(result.rejected_values, other, &estimation::RejectedValue::sensor) == 0;
-  };
-  return std::ranges::count(result.zero_sensors, index) == 0 &&
-         std::ranges::any_of(std::views::iota(Index{0}, static_cast<Index>(plan.sensors.size())), is_witness);
-}
-
 // Whether the estimate admits that a rejected voltage reading is right, which `smallest_sigma` would cover. The sigma
 // of an inferred bus stops at kSigmaLimit, and an outage makes its zone suspect instead of widening the error bars.
-bool admits_voltage(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index sensor, double reading,
-                    double smallest_sigma) {
-  const estimation::BusEstimate& estimate = result.buses[plan.nodes[plan.sensors[sensor].object].bus];
+bool admits_voltage(const estimation::ZoneResult& result, Index bus, double reading, double smallest_sigma) {
+  const estimation::BusEstimate& estimate = result.buses[bus];
   const bool is_sigma_limited = estimate.status == estimation::BusStatus::kInferred &&
                                 estimate.u_sigma_pu >= estimation::round_sigma(estimation::kSigmaLimit) &&
                                 estimation::is_possible_voltage(reading);
   const bool may_be_dead = reading < estimation::kDeadVoltage && result.suspicion &&
-                           result.suspicion->reason == estimation::SuspectReason::kSwitchState &&
-                           !is_refuted_at_bus(plan, result, sensor);
+                           result.suspicion->reason == estimation::SuspectReason::kSwitchState;
   return estimate.u_sigma_pu > smallest_sigma || is_sigma_limited || may_be_dead;
 }
 
@@ -171,7 +154,7 @@ void observe_unproven_readings(const grid::ZonePlan& plan, const estimation::Zon
     const double sigma =
         std::sqrt(sensor.default_variance > 0 ? std::fmin(sensor.default_variance, square[2]) : square[2]);
     if (sensor.kind == grid::SensorKind::kVoltage
-            ? admits_voltage(plan, result, index, reading, smallest_sigma)
+            ? admits_voltage(result, plan.nodes[sensor.object].bus, reading, smallest_sigma)
             : is_flow(sensor) && !result.branch_errors.empty() &&
                   result.branch_errors[sensor.object].current_sigma > smallest_sigma) {
       observe_reading(plan, sensor, reading, sigma, settings, [&](Observation observation) {
