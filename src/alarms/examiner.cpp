@@ -17,6 +17,9 @@ struct Budget {
 constexpr std::array<Budget, 3> kBudgets{{{256, UINT32_MAX}, {4, 200}, {4, 50}}};
 constexpr std::size_t kBurstSnapshotCount = 25;
 constexpr int kFullScopeLimit = 64;
+// A job queues a task for each feeder of its scope. If all ran at once, they could overflow the task queue or all miss
+// the deadline, in every snapshot.
+constexpr std::size_t kConcurrentJobLimit = 8;
 
 }  // namespace
 
@@ -26,7 +29,9 @@ Future<bool> Examiner::run_jobs(const std::shared_ptr<void>& owner) {
   const std::uint64_t offset = (static_cast<std::uint64_t>(snapshot_id_) * kFibonacciMultiplier) >> 32U;
   full_scope_count_ = 0;
   ++run_count_;
-  std::vector<Future<bool>> runs;
+  // Each is a sequence of jobs.
+  std::vector<Future<bool>> runs(kConcurrentJobLimit, Future(true));
+  std::size_t job_count = 0;
   for (std::size_t urgency = 0; const std::vector<Job>& jobs : std::exchange(jobs_, {})) {
     const Budget& budget = kBudgets.at(urgency);
     std::size_t& debt = load_.debts[{run_count_, urgency}];
@@ -34,10 +39,14 @@ Future<bool> Examiner::run_jobs(const std::shared_ptr<void>& owner) {
     const bool is_admitted = (urgency++ == 0 || !context_.has_successor) && !load_.is_stalled &&
                              !context_.deadline.has_passed() && debt < kBurstSnapshotCount * budget.node_count;
     for (std::size_t index = 0; is_admitted && index < std::min(jobs.size(), budget.job_limit); ++index) {
-      runs.push_back(jobs[(offset + index) % jobs.size()]().then([&debt](std::size_t node_count) {
+      const auto start_job = [this, job = jobs[(offset + index) % jobs.size()]](bool) {
+        return context_.deadline.has_passed() ? Future<std::size_t>(0) : job();
+      };
+      Future<bool>& run = runs[job_count++ % runs.size()];
+      run = run.then(start_job).then([&debt](std::size_t node_count) {
         debt += node_count;
         return true;
-      }));
+      });
     }
   }
   const Future<bool> completion;
