@@ -17,7 +17,11 @@ With a share of 0.63, a failed sensor gave 0.0 where 0.4 was expected, and a rea
 
 **Result.** None of 40 alarms clears, 20 of them on fresh seeds, and all 40 real recoveries clear.
 
-**What remains (K240).** Below a share of 0.1 the test is off, since solves without any such sensor gave shares of up to 0.03. An unreported transfer to an unmetered feeder of the same transformer holds the alarm until the transformer's flow falls.
+**What remains (K240).** Below a share of 0.1 the test is off, since solves without any such sensor gave shares of up to 0.03.
+Load that moves at once to an unmetered feeder of the same transformer, as in an unreported transfer, reads like the failed sensor. It holds the alarm until the transformer's flow falls (K505).
+
+**Found in review.** A transformer's pseudo flow counted as one that had not fallen, and held a real recovery for ever. Only sensors without a pseudo value in both snapshots count now
+(`test_real_recovery_clears_although_the_transformer_shows_no_fall`). The wider scopes also [overflowed the task queue](examinations-overflow-the-task-queue.md).
 
 **Wrong guess.** The first version took only the sensors of the feeders that report the elements, and still cleared 6 of 12. A head line is reported by the feeder above, and its sensor belongs to the one below.
 

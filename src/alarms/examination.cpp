@@ -443,13 +443,16 @@ void subtract_earlier_bias(ElementSolver& earlier, Id sensor_id, Values& later_v
   }
 }
 
-// Returns the flow sensors of the transformers in the other feeders, if `sensor_id` is that of a line.
+// Returns the flow sensors of the transformers in the other feeders, if `sensor_id` is that of a line. It omits those
+// with a pseudo value, which follows no change of the flow.
 std::set<Id> list_supply_sensors(const Case& feeders, Id sensor_id) {
   std::multimap<Id, Id> sensors_by_feeder;
   std::optional<Id> own_feeder_id;
-  visit_readings(feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const grid::Reading&) {
+  visit_readings(feeders, [&](const auto& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
     if (is_flow(sensor) && zone.branches[sensor.object].kind != grid::BranchKind::kLine) {
-      sensors_by_feeder.emplace(zone.feeder_id, sensor.id);
+      if (reading.origin != grid::Origin::kPseudo) {
+        sensors_by_feeder.emplace(zone.feeder_id, sensor.id);
+      }
     } else if (sensor.id == sensor_id) {
       own_feeder_id = zone.feeder_id;
     }
@@ -469,7 +472,10 @@ std::set<Id> list_unseen_falls(ElementSolver& earlier, ElementSolver& later, Id 
     return later_values.contains(entry.first) && earlier.published_values.contains(entry.first) &&
            entry.second.value < (1 - kSteepFallShare) * earlier.published_values.at(entry.first).value;
   };
-  std::set<Id> removed_ids = list_supply_sensors(earlier.inputs, sensor_id);
+  std::set<Id> removed_ids;
+  std::ranges::set_intersection(list_supply_sensors(earlier.inputs, sensor_id),
+                                list_supply_sensors(later.inputs, sensor_id),
+                                std::inserter(removed_ids, removed_ids.end()));
   if (removed_ids.empty() || std::ranges::none_of(later.published_values, has_fallen_steeply)) {
     return {};
   }

@@ -175,6 +175,40 @@ def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_ala
     wait_until(lambda: not has_active_alarm(cluster, readings), "the alarm has cleared")
 
 
+@pytest.mark.parametrize(
+    ("is_pseudo", "neighbor_factor"),
+    [
+        (True, 1),
+        pytest.param(False, 1.4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K505: no fall")),
+    ],
+    ids=["pseudo_flow", "load_moves_to_unmetered_feeder"],
+)
+def test_real_recovery_clears_although_the_transformer_shows_no_fall(start_alarmed_cluster, is_pseudo, neighbor_factor):
+    grid = Substation()
+    for _ in range(2):
+        grid.add_feeder(0.1, meter_interval=100)
+    head = grid.dataset["line"][0]
+    head["i_n"] = 80
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(head["id"], 2e4)
+    transformer_sensor_id = grid.add_power_sensor(grid.transformer, 1e5)
+    pseudo_ids = [transformer_sensor_id] if is_pseudo else []
+    earlier = PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(1))
+    truth = copy.deepcopy(grid.dataset)
+    for index, load in enumerate(truth["sym_load"]):
+        factor = 0.5 if index < 35 else neighbor_factor
+        load.update({key: factor * load[key] for key in ("p_specified", "q_specified")})
+    later = PowerFlow(truth).simulate_readings(np.random.default_rng(1))
+    if is_pseudo:
+        later["sym_power_sensor"][-1] = earlier["sym_power_sensor"][-1]
+    cluster = start_alarmed_cluster(grid.dataset, earlier, pseudo=pseudo_ids)
+
+    if is_pseudo:
+        wait_until(lambda: not has_active_alarm(cluster, later, pseudo=pseudo_ids), "the alarm has cleared")
+    else:
+        assert not all(has_active_alarm(cluster, later) for _ in range(3))
+
+
 def test_small_overload_that_only_a_doubted_head_sensor_shows_raises_an_alarm(start_alarmed_cluster):
     grid = Substation()
     grid.add_feeder(0.1, meter_interval=100)
