@@ -298,3 +298,15 @@ An independent tester read the changed tests of 159c3937, 041109bd and d369262e.
 | `ConvergesToTimelyCommits...` permits three skips instead of two in every 32, and checks the mean work time | Stricter. The mean of 100 snapshots replaces the last one, with the same limits |
 | `SlowTreeNeitherStartsNorProlongsShedding` ends the shedding with published snapshots instead of skipped ones | **Weaker, with cause.** Growth in skipped snapshots made areas oscillate ([measured](overload.md#one-fraction-per-area)). So a tree that causes skips now prolongs the shedding until the probe, which `AreaLoadsTest.SheddingEndsWithoutAPublication` covers |
 | The two tests of admitted feeders pass a fraction; `log_reader_test.cpp` stores real records and counts transactions | The same, and stricter |
+
+## Alarms, aggregates, `continue-without` and outstations
+
+An independent tester read the changed tests of the fixes from c6882785 to cec0cd19. Those that are not listed only lost an expected failure's mark, gained cases, or moved code.
+
+| Change | Verdict |
+|---|---|
+| `NoUntimedSwitchingIsUncertain...` has a round trip of 200 ms instead of 300 | **Weaker, with cause.** At 300 ms, an asymmetric link gives the same arrivals for switchings beyond the tolerance on either side, so the old test required K301. Nothing bounded the new flags, so `UntimedSwitchingIsUncertainOnlyWithinARoundTripOfItsSnapshot` **restores** the 300 ms workload with that bound |
+| `ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold`, and the verdicts of a shared stream | Stricter: an exact value and label, and every gateway instead of one |
+| The tests of `continue-without` pass `--no-disk-restored` | As strict. A known loss is still refused with it, and the bare command must now be refused |
+| Two of the three backfeeds of K282 moved into `CASES` | Stricter: they must be backfed, and each has a control that must be dead |
+| `ZeroThatAnotherVoltmeterRefutesRaisesNoAlarm` | An expected failure again, since its fix [was reverted](bugs/deep-sag-raises-no-alarm.md) |

@@ -67,8 +67,11 @@ def test_outage_of_all_generators_is_covered(case):
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
 
 
-def estimate_split_feeder(case, is_reversed, voltmeter_indices):
-    """Opens the line 2,300 of a chain that is so long that the planner splits it. Returns its nodes and lines too."""
+def estimate_split_feeder(case, is_reversed, voltmeter_indices, stuck_index=None):
+    """Opens the line 2,300 of a chain that is so long that the planner splits it. Returns its nodes and lines too.
+
+    With `stuck_index`, the line stays closed, and that entry of `voltmeter_indices` reads 0.
+    """
     network = NetworkBuilder()
     nodes = [network.add_node() for _ in range(5200)][:: -1 if is_reversed else 1]
     lines = [network.add_line(*ends, length_km=0.001) for ends in pairwise(nodes)]
@@ -78,8 +81,10 @@ def estimate_split_feeder(case, is_reversed, voltmeter_indices):
         network.add_load(node, 3e4)
     for index in voltmeter_indices:
         network.add_voltage_sensor(nodes[index])
-    power_flow = PowerFlow(apply_update(network.dataset, {"line": [{"id": lines[2300], "from_status": 0}]}))
-    readings = power_flow.simulate_readings(np.random.default_rng(1))
+    update = {"line": [{"id": lines[2300], "from_status": int(stuck_index is not None)}]}
+    readings = PowerFlow(apply_update(network.dataset, update)).simulate_readings(np.random.default_rng(1))
+    if stuck_index is not None:
+        readings["sym_voltage_sensor"][stuck_index]["u_measured"] = 0
     return case.estimate_network(apply_update(network.dataset, readings)), nodes, lines
 
 
@@ -98,6 +103,14 @@ def test_outage_is_covered_two_borders_from_its_sensors(case):
 
     for node in set(nodes[2301:]) - estimate.suspect_node_ids:
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K506: a refutation does not pass upstream")
+def test_voltmeter_two_borders_downstream_refutes_an_outage(case):
+    estimate, nodes, _ = estimate_split_feeder(case, False, [0, 2400, 5100], stuck_index=1)
+
+    assert not estimate.suspect_node_ids
+    assert max(estimate.elements[node]["u_sigma_pu"] for node in nodes) < 0.1
 
 
 BACKFED_FEEDER = """

@@ -484,6 +484,22 @@ TEST_F(OutstationTest, NoUntimedSwitchingIsUncertainWithARoundTripOfTwiceTheTole
   EXPECT_THAT(suspect_snapshots_, IsEmpty());
 }
 
+TEST_F(OutstationTest, UntimedSwitchingIsUncertainOnlyWithinARoundTripOfItsSnapshot) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 300;
+  start_gateways();
+  advance_time(3000);
+  suspect_snapshots_.clear();
+  std::vector<std::int64_t> near_snapshot_ids;
+  for (int index = 0; index < 20; ++index) {
+    const int snapshot_id = 6000 + (4000 * index);
+    const int offset_ms = (50 * index) - 500;
+    set_value_at(snapshot_id + offset_ms, kBreakerAddress, index % 2);
+    if (std::abs(offset_ms) < round_trip_ms_) near_snapshot_ids.push_back(snapshot_id);
+  }
+  EXPECT_THAT(std::set(suspect_snapshots_.begin(), suspect_snapshots_.end()), testing::IsSubsetOf(near_snapshot_ids));
+}
+
 // The poll that the switching requests delays the probe that confirms the snapshot.
 TEST_F(OutstationTest, ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold) {
   outstation_.is_dnp3 = true;
