@@ -28,3 +28,5 @@ Of the other 1,494 it excused 1,271. `test_replay.py` repeats this. The snapshot
 
 With `--part`, a replayer does not know the other parts' readings, so a bus that only they determine, through a closed tie, would be excused.
 It does not know the buses of other regions at all. [One of those is excused](bugs/part-misses-foreign-bus.md) if the estimate lacks a stream of such a region.
+An independent tester noted that `missing_streams` covers the whole network, so one outage in any other region excuses all such buses. The rule errs toward a hit there.
+A stale zone still counts, and so does a lost frame, in the part that sent it. Restricting the excuse to the streams of the areas that the part reads would narrow it, and is untried.
