@@ -310,3 +310,13 @@ An independent tester read the changed tests of the fixes from c6882785 to cec0c
 | The tests of `continue-without` pass `--no-disk-restored` | As strict. A known loss is still refused with it, and the bare command must now be refused |
 | Two of the three backfeeds of K282 moved into `CASES` | Stricter: they must be backfed, and each has a control that must be dead |
 | `ZeroThatAnotherVoltmeterRefutesRaisesNoAlarm` | An expected failure again, since its fix [was reverted](bugs/deep-sag-raises-no-alarm.md) |
+
+## Workers, readers and the replayer, for 0.5.0
+
+An independent tester read the changes to their tests since `9549eddd`. All others only add tests or helpers.
+
+| Change | Verdict |
+|---|---|
+| `BackupRunsAPassThatItsPrimaryReportedWithOtherInputs` searches all slices of an entry | As strict. An entry now has several slices, and the same batches are dropped |
+| `test_replayer_switches_a_renumbered_line` is no longer an expected failure | Stricter. Its body is unchanged |
+| The mock gateway accepts batches of frames | Nothing is loosened: it records them, and the new test compares their bytes |
