@@ -119,7 +119,7 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"none", "single", "overlapping"}));
   app.add_option("--load", options.measured_area_counts, "Print the busiest nodes' load with these numbers of areas")
       ->check(CLI::PositiveNumber);
-  app.add_flag("--areas", options.has_many_areas, "Simulate networks of up to 24 areas");
+  app.add_flag("--areas", options.has_many_areas, "Simulate networks of up to 40 areas");
   app.add_flag("--consensus", options.runs_consensus, "Simulate the recovery of the consensus nodes instead");
   app.add_flag("--telemetry", options.runs_telemetry, "Simulate held values and switch reports instead");
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, transaction and outcome");

@@ -73,7 +73,7 @@ struct Scenario {
 std::string_view get_mode_name(FaultMode mode);
 
 Scenario draw_scenario(Random random);
-// Like draw_scenario, with 3 to 24 substations and up to as many areas.
+// Like draw_scenario, with 3 to 40 substations and up to as many areas.
 Scenario draw_area_scenario(Random random);
 
 using ScenarioSource = std::function<Scenario(Random)>;

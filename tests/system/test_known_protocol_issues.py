@@ -35,10 +35,19 @@ def test_known_issue(gridse_binary, name):
     run_disabled_test(gridse_binary.with_name("api_test" if name in API_TESTS else "roles_test"), name)
 
 
-@pytest.mark.parametrize("seed", [78039957, 81006219])
-def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
+def run_simulator(gridse_binary, *options):
     executable = gridse_binary.with_name("simulate")
     if not executable.exists():
         pytest.skip(f"{executable} does not exist")
-    process = subprocess.run([executable, "--telemetry", f"--seed={seed}"], capture_output=True, text=True)
+    process = subprocess.run([executable, *options], capture_output=True, text=True)
     assert process.returncode == 0, process.stdout
+
+
+@pytest.mark.parametrize("seed", [78039957, 81006219])
+def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
+    run_simulator(gridse_binary, "--telemetry", f"--seed={seed}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error bars omit the linearization between areas")
+def test_error_bars_cover_a_barely_determined_flow_between_areas(gridse_binary):
+    run_simulator(gridse_binary, "--areas", "--seed=214")

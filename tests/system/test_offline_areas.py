@@ -6,6 +6,7 @@ import subprocess
 import numpy as np
 import pytest
 
+from gridse_check.case import EXACT_MODEL
 from gridse_check.estimate import get_node_column
 from gridse_check.reference.dataset import read_scenarios
 
@@ -118,3 +119,25 @@ def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect
     (estimate,) = case.estimate_files()
 
     assert len(estimate.suspect_node_ids) < 0.02 * len(network["node"])
+
+
+INEXACT_FLOWS_IN_AREAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one pass misses a loop's flow")
+
+
+@pytest.mark.parametrize("area_count", [1, pytest.param(2, marks=INEXACT_FLOWS_IN_AREAS)])
+def test_line_flows_are_within_one_sigma_of_the_converged_ones(case, area_count):
+    case.generate_files("--scale=0.005", "--seed=13", "--snapshots=7", "--switch-every=2")
+    case.tolerances = EXACT_MODEL
+    network = case.read_network()
+    rated_voltages = {node["id"]: node["u_rated"] for node in network["node"]}
+    divide_into_areas(case, network, area_count)
+    converged = case.estimate_files("--converge")[-1]
+
+    estimate = case.estimate_files()[-1]
+
+    for line in network["line"]:
+        actual, expected = estimate.elements[line["id"]], converged.elements[line["id"]]
+        if expected.get("loading_sigma"):
+            sigma = expected["loading_sigma"] * 3**0.5 * rated_voltages[line["from_node"]] * line["i_n"]
+            error = np.hypot(actual["p_from"] - expected["p_from"], actual["q_from"] - expected["q_from"])
+            assert error <= 2e-4 * expected["s_from"] + sigma, (line["id"], error, sigma, estimate.suspect_node_ids)
