@@ -320,3 +320,14 @@ An independent tester read the changes to their tests since `9549eddd`. All othe
 | `BackupRunsAPassThatItsPrimaryReportedWithOtherInputs` searches all slices of an entry | As strict. An entry now has several slices, and the same batches are dropped |
 | `test_replayer_switches_a_renumbered_line` is no longer an expected failure | Stricter. Its body is unchanged |
 | The mock gateway accepts batches of frames | Nothing is loosened: it records them, and the new test compares their bytes |
+
+## The tree's shape and speculation
+
+An independent tester read the changed tests of 7920fe63, 22c91c6b, cbdd1eb1, 99c659ff and 623a16a2.
+
+| Change | Verdict |
+|---|---|
+| `DuplicatedAndReorderedMessagesOfADeepTreeChangeNoBit` has 40 areas instead of 20 | As strict: both trees have two levels of regions, and the assertions are the same |
+| `RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching` also kills the hosts of the region above | As strict: the same ranges lose their hosts, which are now four nodes instead of two |
+| `simulate --areas` also draws 40 substations, which redraws its seeds | The properties are the same. **Less coverage, with cause:** a region below a region now needs 33 areas instead of 17, so about one seed in nine has one, instead of at least one in four |
+| `send_generated_snapshot` can delay single streams | Unchanged without delays |

@@ -20,6 +20,7 @@
 | K230, K282 | Backfeed is found by rules for the common connections only |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
+| K515, K516 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md). No fix has been tried |
 | K320, K321 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
