@@ -15,7 +15,7 @@
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Earlier readings](events-without-evidence.md) would show three quarters of the outages; that is measured, but not built |
 | K280 | It came with the fix for idle generators. Its alarm is back; covering its buses needs earlier readings as an input of the estimate, as for K110 |
 | K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 135 |
-| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md), whose cases all pass |
+| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md). On saturated cores, 1 of its 12 alarms also clears in about one run of ten, for an unknown cause and without a test |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230, K282 | Backfeed is found by rules for the common connections only |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |

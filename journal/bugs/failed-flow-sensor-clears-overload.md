@@ -28,3 +28,5 @@ Load that moves at once to an unmetered feeder of the same transformer, as in an
 **Cost.** Up to three more solves in each scope when an overload ends, and two more per sensor after a steep fall, at background priority. A recovery that rests on one sensor needs the full scope. The pass is unchanged.
 
 **Tests.** `test_head_sensor_that_fails_to_zero_does_not_clear_an_overload` and `test_overload_clears_when_the_transformer_confirms_the_head_sensor`.
+
+**Open.** With up to four clusters on three cores, one of the 12 SimBench alarms cleared in 3 of 28 runs, before and after the review's changes. The readings are equal in every run, so the timing decides. The cause is unknown.
