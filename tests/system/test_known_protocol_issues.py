@@ -10,8 +10,14 @@ REASONS = {
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
     "OverloadedHostsOfOneAreaCostNoSnapshot": "a range whose hosts are alive is never left out",
     "OverloadedWorkersOfOneAreaCostNoSnapshot": "an area waits for shards that keep arriving",
+    "LateSourcesDoNotProlongShedding": "the time in which late frames arrive counts as the gateways' work",
 }
-API_TESTS = {"OverloadedHostsOfOneAreaCostNoSnapshot", "OverloadedWorkersOfOneAreaCostNoSnapshot"}
+# Of the tests that are not in roles_test.
+EXECUTABLE_NAMES = {
+    "OverloadedHostsOfOneAreaCostNoSnapshot": "api_test",
+    "OverloadedWorkersOfOneAreaCostNoSnapshot": "api_test",
+    "LateSourcesDoNotProlongShedding": "coordinator_test",
+}
 
 
 def run_disabled_test(executable, name):
@@ -32,7 +38,7 @@ def run_disabled_test(executable, name):
     ],
 )
 def test_known_issue(gridse_binary, name):
-    run_disabled_test(gridse_binary.with_name("api_test" if name in API_TESTS else "roles_test"), name)
+    run_disabled_test(gridse_binary.with_name(EXECUTABLE_NAMES.get(name, "roles_test")), name)
 
 
 def run_simulator(gridse_binary, *options):

@@ -79,5 +79,19 @@ TEST_F(AreaLoadsTest, SheddingEndsWithoutAPublication) {
   EXPECT_THAT(add_outcomes(std::vector(15, SnapshotLoad{.is_unfinished = true})), testing::IsEmpty());
 }
 
+// The reports are those of slow workers and of meters that are up to 1,200 ms late. Only the workers recover.
+TEST_F(AreaLoadsTest, DISABLED_LateSourcesDoNotProlongShedding) {
+  AreaLoad& load = set_work(7, 0);
+  load.set_stalled_ms(450);
+  load.set_ingest_ms(1180);
+  load.set_lacks_known_frame(true);
+  ASSERT_THAT(add_outcomes(std::vector(4, kSkip)), testing::ElementsAre(7));
+  load.set_stalled_ms(50);
+  load.set_ingest_ms(1100);
+  load.set_lacks_known_frame(false);
+  load.set_is_finished(true);
+  EXPECT_THAT(add_outcomes(std::vector(4, SnapshotLoad{.busy_duration = Duration(1110)})), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace gridse::protocol
