@@ -48,10 +48,10 @@ class Gateway final : public protocol::Role {
   [[nodiscard]] net::HttpServerOptions complete_options(net::HttpServerOptions options) const {
     options.check_headers = std::bind_front(&Service::check_headers, service_.get());
     options.io_thread_count = std::min(environment_.get_core_count() / 2, kMaxIoThreadCount);
-    options.run_task = [&environment = environment_](bool has_priority, protocol::Callback task,
+    options.run_task = [&environment = environment_](bool has_deadline, protocol::Callback task,
                                                      protocol::Callback completion) {
       using protocol::Environment;
-      const auto run = has_priority ? &Environment::run_compute_task : &Environment::run_background_task;
+      const auto run = has_deadline ? &Environment::run_compute_task : &Environment::run_background_task;
       (environment.*run)(std::move(task), std::move(completion));
     };
     return options;

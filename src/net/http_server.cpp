@@ -267,6 +267,7 @@ class Session : public Connection {
     max_body_bytes_ = admission.max_body_bytes;
     quota_ = admission.quota;
     has_priority_ |= admission.has_priority;
+    has_deadline_ = admission.has_deadline;
     auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(Clock::now()) : RequestQuota::Lease();
     if (auto reserved = admission.reserve != nullptr ? admission.reserve->acquire_lease(Clock::now()) : std::string();
         std::holds_alternative<RequestQuota::Lease>(reserved)) {
@@ -318,23 +319,33 @@ class Session : public Connection {
     phase_ = Phase::kHandling;
     cancel_timeout();
     select_bulk_thread();
-    if (is_compressed_) {
-      decompress_body(finish_request());
-    } else {
+    if (!is_compressed_) {
       dispatch_request(finish_request());
+      return;
+    }
+    request_timer_.cancel();
+    // The body counts as incomplete while its task is queued. The limit may reject this request.
+    limit_request_buffers();
+    if (phase_ == Phase::kHandling) {
+      decompress_body();
     }
   }
 
   // A kilobyte can expand to a megabyte, so a client could otherwise occupy the loop's thread at almost no cost.
-  void decompress_body(std::string compressed) {
-    const std::weak_ptr session = std::static_pointer_cast<Session>(shared_from_this());
-    const auto result = std::make_shared<std::optional<std::string>>();
-    auto task = [session, result, compressed = std::move(compressed), limit = max_body_bytes_]() mutable {
-      *result = session.expired() ? std::nullopt : decompress_gzip(std::move(compressed), limit);
+  void decompress_body() {
+    pending_body_ = std::make_shared<std::optional<std::string>>(parser_.take_body());
+    const std::weak_ptr weak_body = pending_body_;
+    auto task = [weak_body, limit = max_body_bytes_] {
+      if (const auto body = weak_body.lock()) {
+        *body = decompress_gzip(std::move(body->value()), limit);
+      }
     };
-    options_.run_task(has_priority_, std::move(task), [session, result] {
-      if (const auto self = session.lock(); self && !self->is_closed()) {
-        self->handle_decompressed_body(std::move(*result));
+    options_.run_task(has_deadline_, std::move(task), [this, weak_body] {
+      // Once the task has returned, only this session can own the body.
+      if (const auto body = weak_body.lock(); body && !is_closed()) {
+        const auto self = shared_from_this();
+        finish_request();
+        handle_decompressed_body(std::move(*body));
       }
     });
   }
@@ -354,6 +365,7 @@ class Session : public Connection {
   // Ends the reading of a request, and returns as much of its body as has arrived.
   std::string finish_request() {
     request_timer_.cancel();
+    pending_body_.reset();
     server_->request_buffer_bytes[quota_] -= std::exchange(request_buffer_bytes_, 0);
     return parser_.take_body();
   }
@@ -510,10 +522,13 @@ class Session : public Connection {
   std::map<const RequestQuota*, Clock::time_point> retry_times_;
   std::size_t max_body_bytes_ = 0;
   std::size_t request_buffer_bytes_ = 0;
+  // The input of the decompression task, and then its result. Resetting it cancels the task.
+  std::shared_ptr<std::optional<std::string>> pending_body_;
   std::vector<SharedBytes> unsent_bodies_;
   Phase phase_ = Phase::kIdle;
   std::optional<std::size_t> bulk_thread_index_;
   bool has_priority_ = false;
+  bool has_deadline_ = false;
   bool is_head_ = false;
   bool is_compressed_ = false;
   bool is_keep_alive_ = false;

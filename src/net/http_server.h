@@ -46,6 +46,8 @@ struct HttpAdmission {
   // Its connection is among the last to be closed at `max_connections`, and shares no I/O thread with those without
   // priority.
   bool has_priority = false;
+  // Passed to HttpServerOptions::run_task.
+  bool has_deadline = false;
   // Counts the same requests while it can, but only until their handlers end, and admits one that `quota` refuses.
   RequestQuota* reserve = nullptr;
 };
@@ -60,8 +62,8 @@ struct HttpServerOptions {
   std::size_t max_header_bytes = std::size_t{16} << 10;  // 431 above it.
   // Above it, the longest idle connection is closed, else one with an unsent response, else the new one.
   std::size_t max_connections = 8192;
-  // Of the incomplete request bodies under each quota. Above it, the largest of them is refused with 429, unless its
-  // own limit is higher.
+  // Of the request bodies under each quota that are incomplete or await decompression. Above it, the largest of them
+  // is refused with 429, unless its own limit is higher.
   std::size_t max_request_buffer_bytes = std::size_t{256} << 20;
   // Of all unsent response bodies, a shared one counted once. Above it, the connections with the oldest are closed.
   std::size_t max_response_buffer_bytes = std::size_t{512} << 20;
@@ -79,7 +81,7 @@ struct HttpServerOptions {
   };
   // Runs `task`, which decompresses a request body, on another thread, and then `completion` on the loop's.
   using Callback = std::function<void()>;
-  std::function<void(bool has_priority, Callback task, Callback completion)> run_task = [](bool, const Callback& task,
+  std::function<void(bool has_deadline, Callback task, Callback completion)> run_task = [](bool, const Callback& task,
                                                                                            const Callback& completion) {
     task();
     completion();

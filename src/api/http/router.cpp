@@ -82,6 +82,8 @@ net::HttpAdmissionOrRefusal Router::check_headers(const net::HttpRequest& messag
     return net::HttpAdmission{.max_body_bytes = route.max_body_bytes,
                               .quota = &quota->second,
                               .has_priority = route.role == AccessRole::kIngest,
+                              // A topology change must arrive before its snapshot freezes.
+                              .has_deadline = route.role == AccessRole::kIngest || route.role == AccessRole::kOperator,
                               .reserve = &reserve->second};
   } catch (const std::exception&) {
     return make_problem_response(std::current_exception());

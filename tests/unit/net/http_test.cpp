@@ -198,6 +198,39 @@ TEST_P(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
   run_until([&] { return small_client->received.starts_with("HTTP/1.1 200"); });
 }
 
+TEST_P(HttpTest, BodyCountsAgainstBufferLimitUntilItIsDecompressed) {
+  admission_ = HttpAdmission{.max_body_bytes = 60, .has_deadline = true};
+  std::vector<HttpServerOptions::Callback> steps;
+  start_server({.max_request_buffer_bytes = 60,
+                .run_task = [&steps](bool has_deadline, const auto& task, const auto& completion) {
+                  EXPECT_TRUE(has_deadline);
+                  steps.insert(steps.end(), {task, completion});
+                }});
+  const std::string member("\x1f\x8b\x08\0\0\0\0\0\x02\x03\x4b\x4c\x4a\x06\0\xc2\x41\x24\x35\x03\0\0\0", 23);
+  const auto send_body = [&](const std::string& body) {
+    const std::size_t step_count = steps.size();
+    auto client = send_raw_bytes(
+        port_,
+        fmt::format("POST / HTTP/1.0\r\nContent-Encoding: gzip\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+    run_until([&] { return steps.size() > step_count || client->is_closed(); });
+    return client;
+  };
+  // The second iteration shows that the first has released all its bytes.
+  for (int iteration = 0; iteration < 2; ++iteration) {
+    const auto queued_large_client = send_body(member + member);
+    const auto small_client = send_body(member);
+    const auto late_large_client = send_body(member + member);
+    for (const HttpServerOptions::Callback& step : std::exchange(steps, {})) step();
+    run_until([&] {
+      return queued_large_client->is_closed() && small_client->is_closed() && late_large_client->is_closed();
+    });
+    EXPECT_THAT(queued_large_client->received,
+                testing::AllOf(StartsWith("HTTP/1.1 429"), testing::Not(HasSubstr("abcabc"))));
+    EXPECT_THAT(small_client->received, ContainsRegex("^HTTP/1.1 200.*abc$"));
+    EXPECT_THAT(late_large_client->received, StartsWith("HTTP/1.1 429"));
+  }
+}
+
 TEST_P(HttpTest, IncompleteBodiesCountOnlyAgainstThoseOfTheirQuota) {
   RequestQuota first_quota(1000, 10);
   RequestQuota second_quota(1000, 10);
