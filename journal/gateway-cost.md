@@ -97,7 +97,7 @@ The network is the one that I profiled. The new build also has other changes of 
 Nobody waits for a notice, so gateways that run in step both send, and a dead one costs nothing. The workers sent 62 requests in 16 snapshots, each with about 430 frames.
 A frame that a gateway has announced but not delivered, as over a broken link to the worker, is 20 ms later than before.
 
-**Not measured,** because four cores do not use them: the I/O threads for large frames, which should take 4 ms per area from a main thread. Nor is the delay of 20 ms for the later notices of a burst.
+**Not measured,** because four cores do not use them: the I/O threads for large frames, which should take 4 ms per area from a main thread.
 
 ### What failed
 
@@ -106,6 +106,7 @@ A frame that a gateway has announced but not delivered, as over a broken link to
 | Sensors with equal sigmas share their variances | Decoding fell only from 13.9 to 11.5 ms: the preset has too many different sigmas, so each lookup missed the cache. With the variances in the sensor's entry, and prefetching, it takes 6.6 |
 | A `Form` in one register, against a stall in store forwarding | 7.8 and 8.0 ms for the coding of slices. Its two divisions per value remain |
 | Prefetching the buses of a response | No change. The rows are read in the order of their IDs |
+| Delaying the later notices of a burst by 20 ms, with area nodes | Its gain was not measured, and [commits overtook the notices of conflicts](bugs/delayed-frame-notices.md) |
 | Sending the overdue values after a quarter of the period | The other gateway learns of a verdict 400 ms later, which a test noticed, for about 2 ms |
 
 ### What stands in the way

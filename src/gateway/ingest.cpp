@@ -26,9 +26,6 @@ constexpr std::size_t kFrameByteLimit = 512'000'000;
 constexpr std::size_t kDecodeBacklogThreshold = 8;
 // A task decodes bodies of at least this total size, because a typical frame takes less time than a thread switch.
 constexpr std::size_t kDecodeTaskBytes = 65'536;
-// A factor names its frames too, so the notices of a burst are not on the critical path. This is well below the time
-// that a reduction tree takes, so a conflict is still known before the commit.
-constexpr Duration kBurstNoticeLinger{20};
 constexpr const char* kNoCoordinatorReason = "no coordinator answers";
 constexpr const char* kNoModelReason = "the gateway is loading the network model";
 
@@ -542,10 +539,8 @@ class GatewayIngest final : public Ingest {
     FrameNotice& notice = *unsent_notices_[{snapshot_id, model_version, area}].mutable_frame_notice();
     notice.set_snapshot_id(snapshot_id);
     notice.set_model_version(model_version);
-    // An area starts its round with the first notice, and checks the absent frames from the input cutoff on.
-    const bool is_in_burst = tree_.has_area_nodes() && accepted_frames_.contains({snapshot_id, model_version, area}) &&
-                             get_snapshot_age(snapshot_id) < cluster_.cutoffs.inputs / 2;
-    notice_trigger_.schedule_run(is_in_burst ? kBurstNoticeLinger : Duration(1));
+    // A longer delay lets a commit overtake the notice of a conflict or of a silent stream's frame.
+    notice_trigger_.schedule_run(Duration(1));
     return notice;
   }
 

@@ -50,6 +50,23 @@ TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
   }
 }
 
+TEST_F(FaultToleranceTest, ConflictAfterOtherFramesIsNamedWithAreaNodes) {
+  cluster = describe_test_cluster(kDefaultPeriod, /*worker_count=*/3, /*gateway_count=*/2, /*store_count=*/3,
+                                  /*area_node_count=*/2);
+  start_cluster();
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  send_frames(snapshot_id, 2);
+  simulation.run_for(Duration(10));
+  std::vector<grid::SensorUpdate> degraded_frame = network.make_frame("stream-0", snapshot_id);
+  degraded_frame.pop_back();
+  gateways.at("gateway-0")
+      ->submit_frame(snapshot_id, "stream-0", grid::encode_binary_frame(degraded_frame),
+                     [](const FrameResult& result) { EXPECT_EQ(result.status, IngestStatus::kConflict); });
+  send_frames(snapshot_id);
+  EXPECT_THAT(wait_for_outcome(snapshot_id).manifest.conflicting_streams(), testing::ElementsAre("stream-0"));
+}
+
 TEST_F(FaultToleranceTest, HeartbeatsAndNoticesSurviveTheFailureOfAnyAreaNode) {
   // The last two have area nodes as their parents.
   cluster = describe_test_cluster(kDefaultPeriod, /*worker_count=*/10, /*gateway_count=*/2, /*store_count=*/3,
