@@ -331,3 +331,11 @@ An independent tester read the changed tests of 7920fe63, 22c91c6b, cbdd1eb1, 99
 | `RangesWhoseHostsHaveAllFailedStayFreshAndFollowSwitching` also kills the hosts of the region above | As strict: the same ranges lose their hosts, which are now four nodes instead of two |
 | `simulate --areas` also draws 40 substations, which redraws its seeds | The properties are the same. **Less coverage, with cause:** a region below a region now needs 33 areas instead of 17, so about one seed in nine has one, instead of at least one in four |
 | `send_generated_snapshot` can delay single streams | Unchanged without delays |
+
+## The gateways' omitted slices, compact catalog and acknowledgements
+
+An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, a07b49d1 and 608197e3. They change one existing test and remove none.
+
+| Change | Verdict |
+|---|---|
+| `BackupRunsAPassThatItsPrimaryReportedWithOtherInputs` searches the repeated field `slices` | As strict: it still drops every batch with that stream's slice for the primary, and its assertion is unchanged |
