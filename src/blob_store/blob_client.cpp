@@ -343,8 +343,8 @@ Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<
   return blob;
 }
 
-void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback) {
-  start_put_operation(channel_, std::nullopt, std::move(blobs), timeout, std::move(callback));
+void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback, HintUse hints) {
+  start_put_operation(channel_, std::nullopt, std::move(blobs), timeout, std::move(callback), hints);
 }
 
 void BlobClient::put_copies(const std::string& store, std::vector<Blob> blobs, Duration timeout, PutCallback callback) {

@@ -33,6 +33,8 @@ enum class ReadPurpose : std::uint8_t {
   kRecomputable,
 };
 
+enum class HintUse : std::uint8_t { kAllowed, kForbidden };
+
 class BlobClient {
  public:
   using StatusCallback = std::function<void(std::map<std::string, StoreStatus>)>;
@@ -46,8 +48,8 @@ class BlobClient {
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
   // fsynced on a write quorum of its stores (separation.h), and each other copy of a permanent blob is fsynced too or
-  // is in etcd (handoff.h). Fails after `timeout`.
-  void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
+  // is in etcd (handoff.h), if `hints` allows that. Fails after `timeout`.
+  void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback, HintUse hints = HintUse::kAllowed);
   // The same for expiring blobs, of which none waits for another's stores. `on_durable` receives the index of each at
   // most once.
   void put_independent_blobs(std::vector<Blob> blobs, Duration timeout, std::function<void(std::size_t)> on_durable);

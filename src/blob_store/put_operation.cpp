@@ -30,6 +30,7 @@ class PutBlobsOperation final : public StoreOperation {
     assign_blobs();
   }
 
+  void set_hint_use(HintUse hints) { hints_ = hints; }
   void set_blob_callback(std::function<void(std::size_t)> on_durable) { on_durable_ = std::move(on_durable); }
 
  private:
@@ -150,7 +151,8 @@ class PutBlobsOperation final : public StoreOperation {
         record_acknowledgement(store, copies_[index]);
       }
       report_durable_blobs(unacknowledged_.extract(batch).mapped().blob_indices);
-      if (has_required_copies() && !is_complete() && !std::exchange(is_writing_hints_, true)) {
+      if (hints_ == HintUse::kAllowed && has_required_copies() && !is_complete() &&
+          !std::exchange(is_writing_hints_, true)) {
         set_timer(compute_hint_delay(), [this] { write_next_hint_parts(); });
       }
     }
@@ -228,6 +230,7 @@ class PutBlobsOperation final : public StoreOperation {
   std::map<std::string, Batch> unacknowledged_;  // By store.
   std::int64_t store_version_ = 0;
   bool has_resent_ = false;  // Since the last probes.
+  HintUse hints_ = HintUse::kAllowed;
   bool is_writing_hints_ = false;
   Duration start_time_ = channel_.get_environment().get_monotonic_time();
 };
@@ -243,7 +246,7 @@ void BlobClient::put_independent_blobs(std::vector<Blob> blobs, Duration timeout
 }
 
 void start_put_operation(StoreChannel& channel, std::optional<std::string> recipient, std::vector<Blob> blobs,
-                         Duration timeout, BlobClient::PutCallback callback) {
+                         Duration timeout, BlobClient::PutCallback callback, HintUse hints) {
   auto end = blobs.begin();
   for (std::size_t byte_count = 0; end != blobs.end() && byte_count < kBytesPerOperation; ++end) {
     byte_count += end->content().size();
@@ -251,18 +254,20 @@ void start_put_operation(StoreChannel& channel, std::optional<std::string> recip
   if (end != blobs.end()) {
     const auto rest = std::make_shared<std::vector<Blob>>(std::move_iterator(end), std::move_iterator(blobs.end()));
     blobs.erase(end, blobs.end());
-    callback = [&channel, recipient, rest, deadline = channel.get_environment().get_monotonic_time() + timeout,
+    callback = [&channel, recipient, rest, hints, deadline = channel.get_environment().get_monotonic_time() + timeout,
                 on_finished = std::move(callback)](bool is_durable) {
       const Duration remaining = deadline - channel.get_environment().get_monotonic_time();
       if (is_durable && remaining > Duration(0)) {
-        start_put_operation(channel, recipient, std::move(*rest), remaining, on_finished);
+        start_put_operation(channel, recipient, std::move(*rest), remaining, on_finished, hints);
       } else {
         on_finished(false);
       }
     };
   }
-  std::make_shared<PutBlobsOperation>(channel, std::move(recipient), std::move(blobs), timeout, std::move(callback))
-      ->start(timeout);
+  const auto operation = std::make_shared<PutBlobsOperation>(channel, std::move(recipient), std::move(blobs), timeout,
+                                                             std::move(callback));
+  operation->set_hint_use(hints);
+  operation->start(timeout);
 }
 
 }  // namespace gridse::protocol

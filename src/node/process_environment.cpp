@@ -65,8 +65,7 @@ storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const 
   const auto is_numerous = [](const NodeConfig& other) {
     return other.role == NodeRole::kGateway || other.role == NodeRole::kArea;
   };
-  // Workers write hints, and many do so at once after a calibration round.
-  if (is_numerous(node) || node.role == NodeRole::kWorker) {
+  if (is_numerous(node)) {
     const auto client_count = std::ranges::count_if(config.nodes, is_numerous);
     options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerClient * client_count);
     options.timeout = std::max<net::Duration>(options.timeout, kEtcdTimeoutPerClient * client_count);

@@ -1,6 +1,7 @@
 #include "worker/calibration_job_runner.h"
 
 #include "cluster/idle_phase.h"
+#include "cluster/membership/membership.h"
 #include "cluster/placement/placement.h"
 #include "records/calibration/round_timing.h"
 
@@ -136,7 +137,12 @@ void CalibrationJobRunner::store_output(const CalibrationOutput& output) {
     }
     finish_job();
   };
-  context_.blobs.put_blobs(output.blobs, kBackgroundTransferTimeout, scope_.guard_callback(on_written));
+  // A round's proposals grow with the network, so their hints would overload etcd. A spare store can take those of the
+  // next round instead (journal/bugs/etcd-collapses-at-four-million.md).
+  const bool has_spare_store =
+      context_.environment.get_membership().get_stores().size() > context_.cluster.get_quorums().copy_count;
+  context_.blobs.put_blobs(output.blobs, kBackgroundTransferTimeout, scope_.guard_callback(on_written),
+                           has_spare_store ? HintUse::kForbidden : HintUse::kAllowed);
 }
 
 void CalibrationJobRunner::finish_job() {

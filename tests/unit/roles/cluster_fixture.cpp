@@ -208,8 +208,8 @@ std::string ClusterTest::read_blob(const BlobReference& reference) {
   });
 }
 
-bool ClusterTest::write_blobs(const std::vector<Blob>& blobs) {
-  return wait_for_result<bool>([&](auto callback) { blobs_.put_blobs(blobs, kTimeout / 2, callback); });
+bool ClusterTest::write_blobs(const std::vector<Blob>& blobs, HintUse hints) {
+  return wait_for_result<bool>([&](auto callback) { blobs_.put_blobs(blobs, kTimeout / 2, callback, hints); });
 }
 
 Placement ClusterTest::read_placement() {

@@ -59,7 +59,7 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   TopologyRecord read_topology(TopologyVersion version);
   std::string read_blob(const BlobReference& reference);
   // Returns whether they are durable.
-  bool write_blobs(const std::vector<Blob>& blobs);
+  bool write_blobs(const std::vector<Blob>& blobs, HintUse hints = HintUse::kAllowed);
   auto get_blob_reader() { return std::bind_front(&ClusterTest::read_blob, this); }
   Placement read_placement();
   std::ptrdiff_t count_keys(std::string_view prefix) {

@@ -34,6 +34,13 @@ TEST_F(HandoffTest, OnlyAMissingCopyOfAPermanentBlobHasAHint) {
   EXPECT_EQ(count_keys(get_hint_prefix("store-2")), 1);
 }
 
+TEST_F(HandoffTest, WriteWithoutHintsNeedsEveryCopy) {
+  EXPECT_TRUE(write_blobs({make_test_blob(10)}, HintUse::kForbidden));
+  simulation.get_node("store-2").kill();
+  EXPECT_FALSE(write_blobs({make_test_blob(11)}, HintUse::kForbidden));
+  EXPECT_EQ(count_keys(kHintKeyPrefix), 0);
+}
+
 TEST_F(HandoffTest, OutageAddsOnlyTheMissingPermanentBlobsToEtcdUntilTheStoreReturns) {
   coordinator_options.archive_record_count = 2;
   start_cluster();
