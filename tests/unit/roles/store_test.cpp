@@ -108,7 +108,9 @@ class StoreTest : public testing::Test {
     return result.value();
   }
 
-  bool put_blobs(const std::vector<Blob>& blobs) { return call_client<bool>(&BlobClient::put_blobs, blobs); }
+  bool put_blobs(const std::vector<Blob>& blobs) {
+    return call_client<bool>([](BlobClient& client, auto... arguments) { client.put_blobs(arguments...); }, blobs);
+  }
 
   // Returns the number of `blobs` that read back; fails the test for wrong content.
   int count_readable_blobs(const std::vector<Blob>& blobs) {
