@@ -352,3 +352,23 @@ The root needs a certificate from every area of its solve, and after the factor 
 - **K440.** If only the tasks of both hosts are slow, they stay alive and their factor never comes: 5 of 5 skips in the simulator. Their parent should substitute, as it does for silent hosts.
 - **K441.** Shards that keep arriving until the commit cutoff cost the snapshot: at least two before the shedding starts, and one after each wrong growth. An area that sheds could instead stop waiting for
   passes after a fixed time. That would drop exactly the groups of its slow workers, and need no controller.
+
+### A uniform overload on real processes
+
+An independent tester compared the fraction per area with the global one of 9549eddd, on a machine with a load average of 65 to 135. Each case ran once, so small differences are noise.
+
+| Overload | Snapshots | Skips, new and old | Values on time | Misses afterwards |
+|---|---|---|---|---|
+| Workers, two areas, two cores, slightly | 20 | 4, 12 | 50%, 33% | 2, 0 |
+| The same, twice as much | 20 | 11, 16 | 9%, 2% | 1, 0 |
+| Workers, two areas, four cores | 30 | 12, 30 | 12%, 0% | 4, 0 |
+| Workers, 13 areas of about one group, two cores | 20 | 20, 20 | 0%, 0% | 3, 1 |
+| Stores, two areas, two cores | 20 | **11, 8** | 7%, 10% | 4, 1 |
+| Stores, two areas, four cores | 30 | 30, 30 | 0%, 0% | 1, 0 |
+| Stores, four areas (`overload.py`) | 30 | **12, 7** | 14%, 26% | 3, 1 |
+
+So overloaded workers are handled better, and overloaded stores worse. That is open, as part of K441. A guess, untested: all areas share the stores, but each halves only its own fraction, and grows again on its own short wait.
+
+**K520.** With meters up to 1,200 ms late, the first skip of a worker overload sets `is_ingest_counted`: a pass lacks a known frame, and no worker reports itself busy yet. The flag stays until the shedding ends.
+After the overload the area waited about 100 ms for its workers, but the 1,100 ms of arriving frames counted as work, so only the probe ended the shedding, after seven partial estimates.
+Setting the flag only in skipped snapshots did not help, and was on in that run. Not setting it would have kept the shedding from starting.
