@@ -1,5 +1,7 @@
 #include "net/transport.h"
 
+#include <span>
+
 #include "net/random_bytes.h"
 #include "unit/net/loop_test_support.h"
 
