@@ -11,3 +11,6 @@ Only ranges with a shed area push no factor. A probe in doubling steps replaces 
 **Tests.** `AreaLoadsTest`, `OverloadIsolationTest`, `NodeOverloadTest`, `LoadSheddingTest.ProbesOfALastingOverloadCostNoSnapshot`.
 
 **Cost.** New fields in the commit record, about 25 bytes per overloaded area. An area's overloaded gateways get no backpressure from shedding.
+
+**A fault of this fix,** which an independent tester found by reading: an area's count of absent streams still read the global fraction, which is 0 with several areas. Gateways drop the frames of shed feeders,
+so their streams could become silent. It now reads the area's fraction. That was not reproduced, and only the rule itself has a test, `StreamMonitorTest.ShedStreamBecomesSilentOnlyIfItHasNeverDelivered`.

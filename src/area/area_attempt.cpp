@@ -242,7 +242,7 @@ bool AreaAttempt::add_streams(Manifest& manifest) const {
   if (!frameless_streams.empty() && !round.is_oldest_undecided()) {
     return false;
   }
-  const bool is_shedding = round.host.view.get_load_shedding().shed_fraction() > 0;
+  const bool is_shedding = round.host.view.get_area_shedding(round.range.first).shed_fraction() > 0;
   round.host.streams.add_absent_streams(inputs_.previous_absences, round.topology, frameless_streams,
                                         is_shedding ? missing_streams : frameless_streams, manifest);
   const Directory& directory = *round.topology.directory;
