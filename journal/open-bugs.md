@@ -33,7 +33,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
-| Outages | limits-1, 2 and 4, assumptions-2, review-9, 10 and 12 to 14, K15; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37) |
+| Outages | [An overloaded etcd does not recover](bugs/etcd-collapses-at-four-million.md) with hundreds of nodes; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
 | Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
 
 ## Costs that need another look
@@ -42,6 +42,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 - Held meters still make the groups' factors larger, though [within a bound](tree-arithmetic.md#held-meters). limits-2 no longer skips a snapshot.
 - An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.
 - A study of 40,000 buses takes about 0.9 s instead of 0.33, on busy cores.
+- Under `gridse up` the estimation now has a lower priority too, so other programs delay it: 338 to 447 ms against 219 to 295 beside eight busy loops, in one run each.
 - Early frames wait in the gateway for the previous snapshot.
 
 ## How the last promise check failed
@@ -59,11 +60,13 @@ The check has not been repeated since.
 
 ## Leads
 
-- A viewer's gzip bodies are decompressed on the gateway's main thread, at up to 5,000 requests a second.
+- A gzipped frame may be dropped if its client disconnects before the decompression ends.
+- With `--part`, a missing stream of any other region excuses a withheld bus beyond a tie between regions, so such hit rates can be too high.
+- A late exception on the way down can skip a snapshot instead of making its feeder stale. Zones that stall on helper threads also block their callers.
+- `border_disagreement_sigma` moves by up to 0.6 when the readings change in their last bits. It feeds no flag.
 - A contradicted drop at the root shifts every border bus of both halves of the network.
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
 - A study of an estimate with suspect zones does not say so, and a bus with one backfed phase has no loadings in it.
 - A wrong switch state near an area's border once left 124 buses 0.008 pu off, and once two buses 1.017 pu, also in one area and in f6a69a79.
 - `/v1/aggregates?newest_ids=true` omits the interval of an activation for every renumbered element.
 - Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline.
-- Overloaded workers deliver only 4 to 7% of the values, and the first two snapshots at 4 million buses are skipped.

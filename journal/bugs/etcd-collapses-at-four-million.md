@@ -1,0 +1,23 @@
+# etcd collapsed in the first calibration round of 4 million buses
+
+**Found by** the [long runs on 450 one-core machines](../one-core-machines.md).
+
+**Symptom.** 3.6 minutes after the start nothing was published any more, until the run was stopped six and two minutes later. The first run had also lost 12 snapshots in its second minute.
+
+**Causes,** in the order in which I found them:
+
+| Cause | Evidence | Fix | Its own effect |
+|---|---|---|---|
+| Each area's alarms read their topology version through a Raft write and a range read, in every snapshot | With 53 small areas, those were 2,150 of the gateways' 4,300 transactions | A gateway keeps the records of its newest notices | Not measured alone. The first run already had it |
+| The election timeout of 100 ms is shorter than one burst of the gateways' requests | Raft reached term 20 within 100 s of the first snapshot | The timeout allows 1 ms per node, so 550 ms here | Term 3 until the collapse, and no outage in the second minute |
+| Workers wrote a hint, with the blob's content, for each proposal whose third store was 25 ms late. At this size most such writes open a new connection | 2,161 hint parts of up to 16 kB in the log at the onset, against 19 before | With spare stores, proposals get no hints: the job waits for all copies, or fails | EFFECT |
+
+**Wrong guess.** I first blamed the handshakes of the workers, which hedge after 30 ms, and gave them the gateways' longer delays. The second run collapsed at the same time, so I removed that again.
+
+**Costs.** Above 100 nodes, an election takes longer, so the failure of etcd's leader can make one estimate late or skip it. A calibration job whose store is silent for 10 s is lost until the next round.
+
+**Tests.** `LogFollowerTest.OnlyTheNewestNotifiedTopologyVersionsAreReadWithoutEtcd`, `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` and `HandoffTest.WriteWithoutHintsNeedsEveryCopy`.
+No test covers the worker's choice, or etcd's arguments. No independent tester has seen the last two fixes.
+
+**Open: the collapse does not end by itself.** The fixes remove its triggers. Once the members are saturated, each has over 700 client connections, and its supervisor stops it after 7 s without service.
+Every restart then costs hundreds of TLS handshakes. Machines kept failing every 10 s in both runs, so a recovery without faults was not tried. The next step is to admit only the coordinators until a restarted member serves.
