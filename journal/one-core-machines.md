@@ -90,7 +90,26 @@ Three alternating runs on an otherwise idle VM, untraced, with undeclared failur
 | Memory per 40,000 buses, MB | 523, 532, 514 | 498, 503, 497 | 200 |
 
 Every snapshot was a hit, and the RMS errors are equal. At 400,000 buses the ranges of one thread and of the wait overlap, so they show no gain. The first complete version was not timed again.
-BENCH2
+
+Single runs of `0d0312ff`:
+
+| Buses | Stream failures | Hits | Wait: median; longest, ms |
+|---|---|---|---|
+| 40,000 | Declared | 16 of 16 | 77; 100 |
+| 400,000, traced | Declared | 16 of 16 | 284; 355 |
+| 1 million | Declared | 16 of 16 | 523; 739 |
+| 1 million, with held meters | Undeclared | 30 of 30 | 980; 1,350 |
+| 1.6 million | Undeclared | 14 of 14 | 1,074; 1,083 |
+| 2 million | Undeclared | 13 of 14, all but the first | 1,097; a skip |
+
+The last node's end of each phase at 400,000 buses, in ms. The first row is one run of `9549eddd` with undeclared failures, as the median of 11 snapshots of which most had no new one.
+
+| | Ingest | Upward pass | Reduction | Root solve | Corrections | Downward pass | Commit | Reader |
+|---|---|---|---|---|---|---|---|---|
+| Before | 162 | 207 | 226 | 231 | 261 | 317 | 339 | 380 |
+| After | 104 | 145 | 160 | 169 | 190 | 234 | 249 | 284 |
+
+The ingest is still the longest phase, and 58% of it is the gateways' main threads.
 
 ## What stands in the way
 
