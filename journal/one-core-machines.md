@@ -55,9 +55,11 @@ Eight events per snapshot; 100 gateways and area nodes, 90 stores and 253 worker
 | `cbdd1eb1` | Traced, undeclared, four faults | 33 of 36 | 1,133 |
 | `68bd7e04` | Ten minutes planned | About 95 of the first 111, and then **none** | |
 | `116f53ba` | The same, with a longer election timeout | 106 of the first 107 in the one part that I read, and then **none** | |
-LONGROWS
+| `38069c81` | The same, without hints for proposals; 53 faults | **265 of 300**; 265 of the first 278, and then none | 1,055 |
 
-Both outages began 3.6 minutes after the start, when [etcd collapsed](bugs/etcd-collapses-at-four-million.md).
+Each long run ended when [etcd collapsed](bugs/etcd-collapses-at-four-million.md): the first two after 3.6 minutes, and the third after 9.3. The first 150 snapshots of the third had 138 hits, against a goal of 148.
+Its other misses were the first snapshot, seven in 16 s around a pause of an etcd member (they began 5 s before it), and five single ones. The calibration took the RMS error from 7.3e-4 to 4.1e-4 pu.
+The largest error was 1.02 pu. I did not examine it; a switching that an outage of etcd delayed would cause that, and is then named by `too_late_for`. These hit rates use the replayer's [excuse for buses of other regions](bugs/part-misses-foreign-bus.md).
 
 The second run, at 6.2 times the limit:
 
@@ -119,5 +121,5 @@ The ingest is still the longest phase, and 58% of it is the gateways' main threa
 | Workers in a cluster | 370 ms per area, of which [three quarters are the estimator's](worker-cost.md), and 90% of their memory |
 | Both gateways do the whole ingest | 172 ms per area, and [no computation above 13%](gateway-cost.md). On one core, a gateway with two or three areas needs 180 to 350 ms until its last slice |
 | The top of the tree | At 4 million buses half of the areas have reduced at 345 ms and have their corrections at 808, with under a tenth of the cores busy. [The top regions' arithmetic](tree-coordination.md#what-stands-in-the-way) shares a core with a gateway |
-| etcd on one core | Its leader was 65% busy at 4 million buses. Each area's alarms still cost up to three transactions per snapshot |
+| etcd on one core | It [collapses](bugs/etcd-collapses-at-four-million.md) under any burst. Its leader was 65% busy at 4 million buses. Each area's alarms still cost up to three transactions per snapshot |
 | Three delayed snapshots per undeclared failure | [Fewer would lose punctual frames](silent-streams.md#shorter-waits-for-a-failed-stream) |

@@ -33,7 +33,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | History | assumptions-3 and 5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | workflow-14, view-2, J4, J23 |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
-| Outages | [An overloaded etcd does not recover](bugs/etcd-collapses-at-four-million.md) with hundreds of nodes; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
+| Outages | [etcd collapses](bugs/etcd-collapses-at-four-million.md) after ten minutes at 4 million buses on one-core machines, and does not recover under load; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
 | Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
 
 ## Costs that need another look
@@ -57,7 +57,7 @@ At 44988500, under 774 faults, nothing was lost, changed, reordered or filled in
 | 2, with telemetry | The previous model's sigmas in the second and third snapshots after an activation | A stated condition, of which the checker exempts only the first snapshot |
 
 The run before it logged an undated switching a day early, while one store's clock was behind and another was cut off. That is fixed, apart from a gateway and all coordinators that start while the stores disagree.
-The check has not been repeated since.
+At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516), with 562 estimates under kills, pauses and late frames.
 
 ## Leads
 

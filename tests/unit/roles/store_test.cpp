@@ -109,7 +109,8 @@ class StoreTest : public testing::Test {
   }
 
   bool put_blobs(const std::vector<Blob>& blobs) {
-    return call_client<bool>([](BlobClient& client, auto... arguments) { client.put_blobs(arguments...); }, blobs);
+    return call_client<bool>([](BlobClient& client, const auto&... arguments) { client.put_blobs(arguments...); },
+                             blobs);
   }
 
   // Returns the number of `blobs` that read back; fails the test for wrong content.
