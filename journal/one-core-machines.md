@@ -56,10 +56,17 @@ Eight events per snapshot; 100 gateways and area nodes, 90 stores and 253 worker
 | `68bd7e04` | Ten minutes planned | About 95 of the first 111, and then **none** | |
 | `116f53ba` | The same, with a longer election timeout | 106 of the first 107 in the one part that I read, and then **none** | |
 | `38069c81` | The same, without hints for proposals; 53 faults | **265 of 300**; 265 of the first 278, and then none | 1,055 |
+| `38069c81` | The same with `--conditions field,held` | **286 of 300**; 143 of the first 150 | 1,131 |
 
-Each long run ended when [etcd collapsed](bugs/etcd-collapses-at-four-million.md): the first two after 3.6 minutes, and the third after 9.3. The first 150 snapshots of the third had 138 hits, against a goal of 148.
+Each long run without held meters ended when [etcd collapsed](bugs/etcd-collapses-at-four-million.md): the first two after 3.6 minutes, and the third after 9.3. The first 150 snapshots of the third had 138 hits, against a goal of 148.
 Its other misses were the first snapshot, seven in 16 s around a pause of an etcd member (they began 5 s before it), and five single ones. The calibration took the RMS error from 7.3e-4 to 4.1e-4 pu.
 The largest error was 1.02 pu. I did not examine it; a switching that an outage of etcd delayed would cause that, and is then named by `too_late_for`. These hit rates use the replayer's [excuse for buses of other regions](bugs/part-misses-foreign-bus.md).
+
+The run with held meters skipped seven snapshots, had six late ones and once withheld a bus. Its RMS error was 1.7e-3 pu, and etcd did not collapse.
+
+**The promise checker** observed the third run. Six observers of whole areas passed. The two that solve one substation each passed every covered check but **`standard_deviations`**, which 20 of 54 and 5 of 55 comparisons violated.
+The relative sigma of 1 to 2,369 buses differed from the reference's by 0.6 to 39, where the limit is 0.1 or 0.02. All but one of the ten printed differences are positive. The cause is unknown: the estimator, the faster tree, or the checker's fixed neighbors.
+No older commit was compared, and the records are gone. The observers of the run with held meters had no verdict yet when the machines were stopped.
 
 The second run, at 6.2 times the limit:
 

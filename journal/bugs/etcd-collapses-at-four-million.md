@@ -19,7 +19,7 @@
 **Tests.** `LogFollowerTest.OnlyTheNewestNotifiedTopologyVersionsAreReadWithoutEtcd`, `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` and `HandoffTest.WriteWithoutHintsNeedsEveryCopy`.
 No test covers the worker's choice, or etcd's arguments. No independent tester has seen the last two fixes.
 
-**Open: a third trigger.** The third run collapsed after 9.3 minutes, without hints. That is ten minutes after the members' start, when all five scrub their values and compare their databases. This link is only a coincidence in time so far.
+**Open: a third trigger.** The third run collapsed after 9.3 minutes, without hints. That is ten minutes after the members' start, when all five scrub their values and compare their databases. This link is only a coincidence in time, and a fourth run, with held meters, passed that mark without a collapse.
 The next thing to try is one member at a time, in pages with pauses. The one member that I looked at voted again 20 s after the load and the faults had ended.
 
 **Open: under load, the collapse does not end by itself.** Once the members are saturated, each has over 700 client connections, and its supervisor stops it after 7 s without service.
