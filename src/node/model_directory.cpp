@@ -26,7 +26,7 @@ void write_model_file(const fs::path& site, const std::set<std::string>& hosts, 
     const fs::path directory = get_machine_directory(site, host) / kModelDirectoryName;
     fs::create_directories(directory);
     if (first_path) {
-      fs::create_hard_link(*first_path, directory / file_name);
+      link_or_copy_file(*first_path, directory / file_name);
     } else {
       write_file_atomically(first_path.emplace(directory / file_name), contents);
     }

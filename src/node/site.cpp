@@ -39,14 +39,25 @@ void create_machine_directories(const fs::path& site, const std::set<std::string
   }
 }
 
+void link_or_copy_file(const fs::path& source, const fs::path& target) {
+  fs::path temporary_path = target;
+  fs::remove(temporary_path += ".tmp");
+  std::error_code error;
+  fs::create_hard_link(source, temporary_path, error);
+  if (error) {
+    fs::copy_file(source, temporary_path);
+    storage::sync_path(temporary_path);
+  }
+  fs::rename(temporary_path, target);
+}
+
 void save_site_config(const fs::path& site, const ClusterConfig& config) {
   save_config(site / kConfigFileName, config);
   save_client_file(site / kClientFileName, config, {});
   for (const std::string& host : list_site_hosts(site, config)) {
     const fs::path directory = get_machine_directory(site, host);
-    fs::remove(directory / kConfigFileName);
     // The file lists every node, so the size of separate copies would be quadratic in the number of hosts.
-    fs::create_hard_link(site / kConfigFileName, directory / kConfigFileName);
+    link_or_copy_file(site / kConfigFileName, directory / kConfigFileName);
     for (const fs::path& changed : {directory, directory.parent_path(), site}) {
       storage::sync_path(changed);
     }

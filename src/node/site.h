@@ -27,6 +27,9 @@ std::set<std::string> list_hosts(const ClusterConfig& config);
 std::set<std::string> list_site_hosts(const std::filesystem::path& site, const ClusterConfig& config);
 void create_machine_directories(const std::filesystem::path& site, const std::set<std::string>& hosts);
 
+// Atomically replaces `target` by a hard link to `source`, or by a copy where the file system has none, as on FAT.
+void link_or_copy_file(const std::filesystem::path& source, const std::filesystem::path& target);
+
 // Writes cluster.json, and cluster.toml for the site and every machine. The paths in `config` must be relative.
 void save_site_config(const std::filesystem::path& site, const ClusterConfig& config);
 
