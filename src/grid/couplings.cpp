@@ -19,6 +19,7 @@ void convert_channel_reading(SensorKind kind, const PlanChannel& channel, Readin
     reading.value = {value.real(), value.imag()};
     reading.variance = {reading.variance[0] + exchange, reading.variance[1] - exchange};
   }
+  reading.step = static_cast<float>(reading.step * magnitude);
   const double squared_size = (reading.is_usable(0) ? first * first : 0) + (reading.is_usable(1) ? second * second : 0);
   for (double& variance : reading.variance) {
     variance *= magnitude * magnitude;

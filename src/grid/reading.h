@@ -54,6 +54,13 @@ struct Reading {
   std::array<double, 2> variance{std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
   Origin origin = Origin::kMeasured;
   Qualifier qualifier = Qualifier::kNone;
+  // The reactive power fell with `step`.
+  bool is_step_reactive : 1 = false;
+  // `step` is the sum of several falls, or a part of it has returned.
+  bool is_step_compound : 1 = false;
+  // An earlier value[0] minus its successor, if that fall has not been undone (grid/step_detector.h). A sensor that
+  // delivered nothing can have one.
+  float step = 0;
 
   [[nodiscard]] bool is_usable(std::size_t component) const { return std::isfinite(variance[component]); }
   [[nodiscard]] bool is_measured() const { return origin == Origin::kMeasured && (is_usable(0) || is_usable(1)); }

@@ -137,11 +137,12 @@ Form read_form(BitReader& reader) {
 void write_reading(Index index, const grid::Reading& reading, const ReadingModel& model, SliceState& slice,
                    BitWriter& writer) {
   ClassState& state = slice.select_class(model);
-  const auto& [values, variances, origin, qualifier] = reading;
+  const std::array<double, 2>& values = reading.value;
+  const std::array<double, 2>& variances = reading.variance;
   std::array<std::int64_t, 2> integers{};
   const Form form(find_notation(values[0], get_base(model, 0), state.form.get_notation(0), integers[0]),
-                  find_notation(values[1], get_base(model, 1), state.form.get_notation(1), integers[1]), origin,
-                  qualifier, have_equal_bits(variances[0], variances[1]));
+                  find_notation(values[1], get_base(model, 1), state.form.get_notation(1), integers[1]), reading.origin,
+                  reading.qualifier, have_equal_bits(variances[0], variances[1]));
   const std::int64_t skipped_count = index - std::exchange(slice.next_index, std::int64_t{index} + 1);
   const bool has_form = std::exchange(state.form, form) != form;
   const std::array has_variances = {!have_equal_bits(std::exchange(state.variance, variances[0]), variances[0]),

@@ -52,14 +52,15 @@ ReadingPacker::ReadingPacker(std::size_t max_reading_count)
     : buffer_(std::make_unique_for_overwrite<char[]>(max_reading_count * kMaxReadingBytes)) {}
 
 void ReadingPacker::append_reading(Index index, const grid::Reading& reading, double default_variance) {
-  const auto [value, variance, origin, qualifier] = reading;
+  const std::array<double, 2> value = reading.value;
+  const std::array<double, 2> variance = reading.variance;
   grid::Reading predicted;
   predicted.variance[0] = std::exchange(variance_, variance[0]);
   if (std::exchange(default_variance_, default_variance) != default_variance) {
     predicted.variance[0] = default_variance;
   }
   char* end = end_ + 1;
-  unsigned flags = static_cast<unsigned>(origin) << kOriginShift;
+  unsigned flags = static_cast<unsigned>(reading.origin) << kOriginShift;
   flags |= append_if_different(end, index, std::exchange(index_, index) + 1, kHasIndex);
   flags |= append_if_different(end, value[0], predicted.value[0], kHasValue[0]);
   flags |= append_if_different(end, value[1], predicted.value[1], kHasValue[1]);
