@@ -115,6 +115,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The status says what is at risk, and what is lost](unreadable-estimates.md)
 - [Restarting etcd members safely](etcd-recovery.md)
 - [Consensus recovery with a fixed membership](fixed-membership.md)
+- [The load on a slow etcd](etcd-load.md)
 - [Keeping etcd and memory flat](bounded-growth.md)
 - [Backup and restore](backup.md)
 - [Which data a directory of `gridse up` may run on](data-directory-ownership.md)

@@ -339,3 +339,9 @@ An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, 
 | Change | Verdict |
 |---|---|
 | `BackupRunsAPassThatItsPrimaryReportedWithOtherInputs` searches the repeated field `slices` | As strict: it still drops every batch with that stream's slice for the primary, and its assertion is unchanged |
+
+## The load on etcd
+
+| Change | Reason |
+|---|---|
+| `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` is removed | It tested the election timeout that grew with the nodes, which is [removed](etcd-load.md) |

@@ -9,18 +9,18 @@
 | Cause | Evidence | Fix | Its own effect |
 |---|---|---|---|
 | Each area's alarms read their topology version through a Raft write and a range read, in every snapshot | With 53 small areas, those were 2,150 of the gateways' 4,300 transactions | A gateway keeps the records of its newest notices | Not measured alone. The first run already had it |
-| The election timeout of 100 ms is shorter than one burst of the gateways' requests | Raft reached term 20 within 100 s of the first snapshot | The timeout allows 1 ms per node, so 550 ms here | Term 3 until the collapse, and no outage in the second minute |
+| The election timeout of 100 ms is shorter than one burst of the gateways' requests | Raft reached term 20 within 100 s of the first snapshot | The timeout allowed 1 ms per node, so 550 ms here. The last fix below made that needless | Term 3 until the collapse, and no outage in the second minute |
 | Workers wrote a hint, with the blob's content, for each proposal whose third store was 25 ms late. At this size most such writes open a new connection | 2,161 hint parts of up to 16 kB in the log at the onset, against 19 before | With spare stores, proposals get no hints: the job waits for all copies, or fails | The third run passed that point and applied its calibrations, with 28 hint parts in one member's log |
 
 **Wrong guess.** I first blamed the handshakes of the workers, which hedge after 30 ms, and gave them the gateways' longer delays. The second run collapsed at the same time, so I removed that again.
 
-**Costs.** Above 100 nodes, an election takes longer, so the failure of etcd's leader can make one estimate late or skip it. A calibration job whose store is silent for 10 s is lost until the next round.
+**Costs.** A calibration job whose store is silent for 10 s is lost until the next round.
 
-**Tests.** `LogFollowerTest.OnlyTheNewestNotifiedTopologyVersionsAreReadWithoutEtcd`, `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` and `HandoffTest.WriteWithoutHintsNeedsEveryCopy`.
-No test covers the worker's choice, or etcd's arguments. No independent tester has seen the last two fixes.
+**Tests.** `LogFollowerTest.OnlyTheNewestNotifiedTopologyVersionsAreReadWithoutEtcd` and `HandoffTest.WriteWithoutHintsNeedsEveryCopy`.
+No test covers the worker's choice. No independent tester has seen the last two fixes.
 
-**Open: a third trigger.** The third run collapsed after 9.3 minutes, without hints. That is ten minutes after the members' start, when all five scrub their values and compare their databases. This link is only a coincidence in time, and a fourth run, with held meters, passed that mark without a collapse.
-The next thing to try is one member at a time, in pages with pauses. The one member that I looked at voted again 20 s after the load and the faults had ended.
+**A third trigger.** The third run collapsed after 9.3 minutes, without hints. That is ten minutes after the members' start, when all five scrubbed their values and compared their databases. This link is only a coincidence in time, and a fourth run, with held meters, passed that mark without a collapse.
+The members' intervals now differ. No test covers that.
 
-**Open: under load, the collapse does not end by itself.** Once the members are saturated, each has over 700 client connections, and its supervisor stops it after 7 s without service.
-Every restart then costs hundreds of TLS handshakes. Machines kept failing every 10 s in all runs, so a recovery under load without faults was not tried. The next step is to admit only the coordinators until a restarted member serves.
+**The cause behind the triggers.** Once the members were saturated, each had over 700 client connections, and its supervisor stopped it after 7 s without service. The clients' load grew with etcd's latency.
+[It now falls](../etcd-load.md), and reaches only a minority of the members. `EtcdThrottlingTest` and `OverloadIsolationTest.LostResponseToACommitCausesNoTransactionOfAnAreaNode` test that. It has not run on many machines.

@@ -35,6 +35,7 @@ class AreaNode final : public Role {
         area_children_(context_.tree.list_area_children(environment.get_node_name())) {}
 
   void start() override {
+    context_.view.set_read_observer([this](const Envelope& notice) { forward_notice(notice, gateways_); });
     run_periodically(context_.environment, kHeartbeatInterval, [this] { send_heartbeat(); });
     // Workers learn from it that they have a parent.
     run_periodically(context_.environment, kPollInterval, [this] {

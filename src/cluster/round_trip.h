@@ -16,11 +16,7 @@ constexpr Duration compute_commit_duration(Duration round_trip) { return 2 * rou
 
 // A candidate needs two round trips, and starts again at the timeout. A split vote costs one more timeout, and 70 ms
 // causes spurious elections (journal/machine-failure.md).
-// Raft's heartbeats also wait behind the clients' requests, which come in bursts. So the timeout allows 1 ms for each
-// of the cluster's nodes (journal/bugs/etcd-collapses-at-four-million.md).
-constexpr Duration compute_election_timeout(Duration round_trip, std::size_t node_count) {
-  return std::max({Duration(100), round_trip * 5 / 2, Duration(node_count)});
-}
+constexpr Duration compute_election_timeout(Duration round_trip) { return std::max(Duration(100), round_trip * 5 / 2); }
 
 // Moves the cutoffs before `commit` earlier, so that an incomplete estimate reaches its readers as soon as on a LAN.
 constexpr Cutoffs allow_for_round_trip(Cutoffs cutoffs, Duration round_trip) {

@@ -30,6 +30,7 @@ class Coordinator final : public Role {
         worker_pool_(context_) {}
 
   void start() override {
+    context_.view.set_read_observer([this](const Envelope& notice) { context_.broadcast_notice(notice); });
     context_.store_monitor.probe_stores();
     context_.retention.record_setting();
     context_.retention.poll_aggregates();

@@ -117,7 +117,6 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
       .tls = tls,
       .period = config.period,
       .round_trip = config.get_round_trip(),
-      .node_count = config.nodes.size(),
       .etcd_thread_count = 1 + (config.nodes.size() / kNodesPerEtcdThread)};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {

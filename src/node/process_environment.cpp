@@ -36,9 +36,6 @@ constexpr int kEstimationNicenessIncrement = 6;
 constexpr int kBackgroundNicenessIncrement = 10;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
 constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
-constexpr Duration kEtcdHedgeDelayPerClient{2};
-constexpr Duration kEtcdTimeoutPerClient{10};
-constexpr Duration kEtcdConnectionTimeoutPerClient{100};
 
 net::TransportOptions make_transport_options(const ClusterConfig& config, const NodeConfig& node) {
   net::TransportOptions options{.node_name = node.name,
@@ -52,8 +49,7 @@ net::TransportOptions make_transport_options(const ClusterConfig& config, const 
   return options;
 }
 
-// Each hedge or timeout costs etcd a TLS handshake. If hundreds of gateways and area nodes caused them as readily as
-// two, one burst of requests would keep etcd overloaded (journal/bugs/etcd-handshake-storm.md).
+// All clients but the coordinators yield when etcd is slow. Workers and stores write only hints, so they do not count.
 storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node,
                                              const net::TlsFiles& tls) {
   storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
@@ -65,11 +61,11 @@ storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const 
   const auto is_numerous = [](const NodeConfig& other) {
     return other.role == NodeRole::kGateway || other.role == NodeRole::kArea;
   };
-  if (is_numerous(node)) {
-    const auto client_count = std::ranges::count_if(config.nodes, is_numerous);
-    options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerClient * client_count);
-    options.timeout = std::max<net::Duration>(options.timeout, kEtcdTimeoutPerClient * client_count);
-    options.connection_timeout = kEtcdConnectionTimeoutPerClient * client_count;
+  if (node.role != NodeRole::kCoordinator) {
+    const auto earlier_nodes =
+        std::ranges::subrange(config.nodes.begin(), std::ranges::find(config.nodes, node.name, &NodeConfig::name));
+    storage::scale_client_options(std::ranges::count(earlier_nodes, node.role, &NodeConfig::role),
+                                  std::ranges::count_if(config.nodes, is_numerous), options);
   }
   return options;
 }

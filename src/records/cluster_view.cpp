@@ -12,6 +12,16 @@ namespace {
 
 constexpr TopologyVersion kVersionsPerRead = 256;
 
+using NoticeGetter = RecordNotice* (Envelope::*)();
+
+Envelope make_notice(NoticeGetter get_notice, std::string record, std::int64_t revision) {
+  Envelope message;
+  RecordNotice& notice = *(message.*get_notice)();
+  notice.set_record(std::move(record));
+  notice.set_revision(revision);
+  return message;
+}
+
 }  // namespace
 
 ClusterView::ClusterView(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
@@ -24,28 +34,49 @@ ClusterView::ClusterView(Environment& environment, const ClusterDescription& clu
       activations_(environment, blobs, decode_shared_record<ModelActivation>, on_change_) {}
 
 void ClusterView::refresh_view() {
-  if (std::exchange(is_refreshing_, true)) {
+  if (!std::exchange(is_reading_heads_, true)) {
+    log_reader_.read_heads([this](const std::optional<LogHeads>& heads) {
+      is_reading_heads_ = false;
+      if (heads) {
+        report_heads(*heads);
+        apply_heads(*heads);
+      }
+    });
+  }
+  if (std::exchange(is_reading_placement_, true)) {
     return;
   }
-  log_reader_.read_heads([this](const std::optional<LogHeads>& heads) {
-    is_refreshing_ = false;
-    if (heads) {
-      apply_heads(*heads);
+  const auto apply_range = [this](const std::vector<KeyValue>& range, std::int64_t known_revision,
+                                  NoticeGetter get_notice) {
+    if (!range.empty() && range.front().mod_revision > known_revision) {
+      const Envelope notice = make_notice(get_notice, range.front().value, range.front().mod_revision);
+      read_observer_(notice);
+      apply_notice(notice);
     }
-  });
-  environment_.run_transaction({.comparisons = {{kLayoutsKey, layout_revision_}, {kPlacementKey, placement_revision_}},
-                                .on_failure = {RangeOperation{kLayoutsKey}, RangeOperation{kPlacementKey}}},
-                               [this](const std::optional<TransactionResult>& result) {
-                                 if (!result || result->succeeded) {
-                                   return;
-                                 }
-                                 for (const KeyValue& pair : result->ranges.at(0)) {
-                                   apply_planned_layouts(pair.value, pair.mod_revision);
-                                 }
-                                 for (const KeyValue& pair : result->ranges.at(1)) {
-                                   apply_placement(pair.value, pair.mod_revision);
-                                 }
-                               });
+  };
+  environment_.run_transaction(
+      {.comparisons = {{kLayoutsKey, layout_revision_}, {kPlacementKey, placement_revision_}},
+       .on_failure = {RangeOperation{kLayoutsKey}, RangeOperation{kPlacementKey}}},
+      [this, apply_range](const std::optional<TransactionResult>& result) {
+        is_reading_placement_ = false;
+        if (result && !result->succeeded) {
+          apply_range(result->ranges.at(0), layout_revision_, &Envelope::mutable_layout_notice);
+          apply_range(result->ranges.at(1), placement_revision_, &Envelope::mutable_placement_notice);
+        }
+      });
+}
+
+// The record of an earlier release may serialize to other bytes, whose digest would break the hash chain.
+void ClusterView::report_heads(const LogHeads& heads) const {
+  const auto report_head = [this](const auto& head, LogPosition known_position, NoticeGetter get_notice) {
+    if (head && get_position(head->record) > known_position) {
+      if (std::string bytes = head->record.SerializeAsString(); compute_digest(bytes) == head->digest) {
+        read_observer_(make_notice(get_notice, std::move(bytes), head->revision));
+      }
+    }
+  };
+  report_head(heads.commit, get_decided_snapshot_id(), &Envelope::mutable_commit_notice);
+  report_head(heads.topology, get_topology_version(), &Envelope::mutable_topology_notice);
 }
 
 void ClusterView::apply_notice(const Envelope& message) {

@@ -44,6 +44,9 @@ class ClusterView {
 
   // Reads the heads, the layouts and the placement from etcd, unless such a read is in flight.
   void refresh_view();
+  // `observer` receives a notice of each new record that refresh_view reads, before the view applies it. A parent
+  // passes those on, because all nodes below it would otherwise read etcd too.
+  void set_read_observer(std::function<void(const Envelope&)> observer) { read_observer_ = std::move(observer); }
   // Applies commit, topology, layout and placement notices, and ignores other messages.
   void apply_notice(const Envelope& message);
   // `heads` must come from a transaction that has just completed.
@@ -107,6 +110,7 @@ class ClusterView {
   LogReader& get_log_reader() { return log_reader_; }
 
  private:
+  void report_heads(const LogHeads& heads) const;
   void apply_commit(const CommitEntry& entry);
   void apply_topology(const TopologyEntry& entry);
   void apply_placement(std::string_view bytes, std::int64_t revision);
@@ -120,6 +124,7 @@ class ClusterView {
   Environment& environment_;
   const ClusterDescription& cluster_;
   Callback on_change_;
+  std::function<void(const Envelope&)> read_observer_ = [](const Envelope&) {};
   LogReader log_reader_;
   LayoutCache layouts_;
   BlobCache<ModelActivation> activations_;
@@ -133,7 +138,8 @@ class ClusterView {
   Placement placement_;
   std::int64_t placement_revision_ = 0;
   std::optional<Duration> last_contact_time_;
-  bool is_refreshing_ = false;
+  bool is_reading_heads_ = false;
+  bool is_reading_placement_ = false;
   bool is_loading_version_ = false;
 };
 

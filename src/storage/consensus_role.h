@@ -47,8 +47,6 @@ struct ConsensusOptions {
   std::vector<std::string> configured_stores;
   // The longest between two members.
   protocol::Duration round_trip{0};
-  // Of the whole cluster.
-  std::size_t node_count = 0;
   // The threads that run etcd's code at once. With more than one, each message also wakes an idle one.
   std::size_t etcd_thread_count = 1;
 

@@ -7,9 +7,14 @@
 // on two per Raft term. So it may be evaluated more than once. Values are stored with a checksum; a member that returns
 // a corrupt value counts as not having answered. A transaction that etcd refuses as invalid is logged, and not
 // repeated.
+//
+// A *throttled* client is one of many, whose load must fall when etcd is slow (journal/etcd-load.md). It queues the
+// calls beyond its limit, backs off, polls one member at a time, and prefers followers. A call that expires in the
+// queue is never sent.
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +23,16 @@
 #include "net/tls.h"
 
 namespace gridse::storage {
+
+struct EtcdThrottling {
+  // Selects the preferred member.
+  std::size_t client_index = 0;
+  // Of the calls that have left the queue, and of the unanswered attempts on one member.
+  std::size_t call_limit = 1;
+  // The arguments of RequestBackoff.
+  net::Duration latency_limit{0};
+  net::Duration max_interval{0};
+};
 
 struct EtcdClientOptions {
   std::vector<std::string> urls;  // "http://HOST:PORT" or "https://HOST:PORT", one per member.
@@ -32,7 +47,11 @@ struct EtcdClientOptions {
   // `timeout` runs as so many consecutive timers. A backlog of the event loop delays them as it delays the exchange
   // with etcd, so with many it causes no timeout. An attempt whose connection has timed out meanwhile is repeated.
   int timeout_step_count = 1;
+  std::optional<EtcdThrottling> throttling;
 };
+
+// Adapts `options` for the client `client_index`, if `client_count` clients may send their requests at the same time.
+void scale_client_options(std::size_t client_index, std::size_t client_count, EtcdClientOptions& options);
 
 class EtcdClient {
  public:

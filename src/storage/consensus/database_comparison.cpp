@@ -12,7 +12,6 @@ namespace gridse::storage {
 namespace {
 
 constexpr std::chrono::seconds kPageTimeout{2};
-constexpr std::int64_t kPageSize = 256;
 // As a key, the lowest one; as the end of a range, no upper limit.
 constexpr std::string_view kUnboundedKey{"\0", 1};
 // The read passes through the log after this member's, so a member with the same history has reached the revision.
@@ -37,10 +36,14 @@ DatabaseComparison::DatabaseComparison(net::EventLoop& loop, const ConsensusOpti
 }
 
 void DatabaseComparison::read_page(const std::string& first_key, const std::string& digest) {
-  Json request =
-      encode_transaction({.on_success = {protocol::RangeOperation{first_key, std::string(kUnboundedKey), kPageSize}}});
+  Json request = encode_transaction(
+      {.on_success = {protocol::RangeOperation{first_key, std::string(kUnboundedKey), page_size_.get_key_count()}}});
   request.at("success").at(0).at("request_range")["revision"] = revision_;
-  members_[digests_.size()].post_json(kTransactionPath, request, kPageTimeout, [this, digest](const auto& response) {
+  members_[digests_.size()].post_json(kTransactionPath, request, kPageTimeout, [=, this](const auto& response) {
+    if (page_size_.record_error(response.error)) {
+      read_page(first_key, digest);
+      return;
+    }
     const std::optional<DecodedResult> page = decode_transaction_result(response);
     if (!page || page->result.ranges.empty()) {
       const bool is_behind = response.error.find(kFutureRevisionError) != std::string::npos;
@@ -54,7 +57,7 @@ void DatabaseComparison::read_page(const std::string& first_key, const std::stri
       next_digest = compute_digest(
           fmt::format("{}{} {} {}{}", next_digest, entry.mod_revision, entry.key.size(), entry.key, entry.value));
     }
-    if (std::ssize(entries) == kPageSize) {
+    if (page_size_.record_page(entries)) {
       read_page(entries.back().key + '\0', next_digest);
     } else {
       finish_member(next_digest);

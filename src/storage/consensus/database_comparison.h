@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/consensus/page_size.h"
 #include "storage/consensus_role.h"
 #include "storage/etcd/http_client.h"
 
@@ -35,6 +36,7 @@ class DatabaseComparison {
   // This member first.
   std::deque<std::string> names_;
   std::deque<EtcdHttpClient> members_;
+  PageSize page_size_{256};
   // Of the members that have been read. Empty if a read failed.
   std::vector<std::optional<std::string>> digests_;
   // This member's at its first page.

@@ -43,8 +43,7 @@ std::string format_listen_url(const ConsensusOptions& options, net::Address addr
 
 std::vector<std::string> make_arguments(const ConsensusOptions& options, std::optional<std::uint64_t> bootstrap_id) {
   const ConsensusMember& member = options.get_member(options.name);
-  const protocol::Duration election_timeout =
-      protocol::compute_election_timeout(options.round_trip, options.node_count);
+  const protocol::Duration election_timeout = protocol::compute_election_timeout(options.round_trip);
   std::vector<std::string> arguments = {
       options.etcd_path.value(),
       "--name=" + member.name,

@@ -40,8 +40,7 @@ void HandoverPolicy::record_commit(Duration duration) {
 std::optional<std::string> HandoverPolicy::take_successor(const std::vector<std::string>& serving_members,
                                                           Duration time) {
   // A handover takes about as long as an election, so a faster commit is not worth one.
-  const Duration limit =
-      protocol::compute_election_timeout(options_.round_trip, options_.node_count) + options_.round_trip;
+  const Duration limit = protocol::compute_election_timeout(options_.round_trip) + options_.round_trip;
   const bool is_slow = commit_durations_.size() == kCommitSampleCount && std::ranges::min(commit_durations_) > limit &&
                        (!slow_handover_time_ || time - *slow_handover_time_ >= kSlowHandoverInterval);
   const bool is_distant = options_.get_member(options_.name).is_distant && !commit_durations_.empty();

@@ -23,6 +23,7 @@ constexpr int kPollsPerConfirmation = 5;
 constexpr int kMaxUnconfirmedPolls = 20;
 constexpr std::chrono::seconds kConfirmationTimeout{3};
 constexpr std::chrono::minutes kScrubInterval{10};
+constexpr std::chrono::seconds kScrubIntervalStep{23};
 constexpr std::chrono::seconds kScrubRetryDelay{5};
 // After a comparison that failed or found a difference, this multiple of its duration passes before the next.
 // The duration includes timeouts and pauses, so kScrubRetryDelay limits the result.
@@ -31,6 +32,12 @@ constexpr const char* kAlarmPath = "/v3/maintenance/alarm";
 
 std::int64_t get_wall_time_ms() {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+// Members start together. With equal intervals, all their scrubs and comparisons would read all databases at once.
+std::chrono::seconds compute_check_interval(const ConsensusOptions& options, bool is_comparison) {
+  const auto index = std::ranges::find(options.members, options.name, &ConsensusMember::name) - options.members.begin();
+  return kScrubInterval - (kScrubIntervalStep * ((2 * index) + (is_comparison ? 1 : 0)));
 }
 
 }  // namespace
@@ -168,7 +175,8 @@ void MemberRun::scrub_values() {
     }
     disk_.record_member_count(options_.members.size());
     disk_.set_unused(false);
-    scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,
+    scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? compute_check_interval(options_, /*is_comparison=*/false)
+                                                         : kScrubRetryDelay,
                        [this] { scrub_values(); });
   });
 }
@@ -210,7 +218,8 @@ void MemberRun::handle_comparison(const ComparisonResult& result, std::chrono::s
   }
   const bool is_equal = result.is_complete && result.differing_members.empty();
   const auto retry_delay = std::min<decltype(duration)>(kComparisonRetryFactor * duration, kScrubRetryDelay);
-  next_comparison_time_ = std::chrono::steady_clock::now() + (is_equal ? kScrubInterval : retry_delay);
+  next_comparison_time_ = std::chrono::steady_clock::now() +
+                          (is_equal ? compute_check_interval(options_, /*is_comparison=*/true) : retry_delay);
 }
 
 }  // namespace gridse::storage

@@ -8,7 +8,6 @@ namespace gridse::storage {
 namespace {
 
 constexpr std::chrono::seconds kScrubPageTimeout{2};
-constexpr std::int64_t kScrubPageSize = 1024;
 // As a key, the lowest one; as the end of a range, no upper limit.
 constexpr std::string_view kScrubRangeEnd{"\0", 1};
 
@@ -28,12 +27,14 @@ ValueScrub::ValueScrub(net::EventLoop& loop, const ConsensusOptions& options, st
 }
 
 void ValueScrub::read_page(const std::string& first_key, int corrupt_value_count) {
-  const protocol::RangeOperation range{first_key, std::string(kScrubRangeEnd), kScrubPageSize};
-  const auto handle_page = [this, corrupt_value_count](const GatewayResult& response) {
+  const protocol::RangeOperation range{first_key, std::string(kScrubRangeEnd), page_size_.get_key_count()};
+  const auto handle_page = [this, first_key, corrupt_value_count](const GatewayResult& response) {
     const auto page = decode_transaction_result(response);
-    if (!page || page->result.ranges.empty()) {
+    if (page_size_.record_error(response.error)) {
+      read_page(first_key, corrupt_value_count);
+    } else if (!page || page->result.ranges.empty()) {
       finish_member(std::nullopt);
-    } else if (const auto& entries = page->result.ranges.front(); std::ssize(entries) == kScrubPageSize) {
+    } else if (const auto& entries = page->result.ranges.front(); page_size_.record_page(entries)) {
       read_page(entries.back().key + '\0', corrupt_value_count + page->corrupt_value_count);
     } else {
       finish_member(corrupt_value_count + page->corrupt_value_count);

@@ -7,6 +7,7 @@
 #include <functional>
 #include <string>
 
+#include "storage/consensus/page_size.h"
 #include "storage/consensus_role.h"
 #include "storage/etcd/http_client.h"
 
@@ -26,6 +27,7 @@ class ValueScrub {
   void finish_member(std::optional<int> corrupt_value_count);
 
   std::deque<EtcdHttpClient> members_;  // This member first.
+  PageSize page_size_{1024};
   std::size_t member_index_ = 0;
   int own_corrupt_value_count_ = 0;
   int read_member_count_ = 0;

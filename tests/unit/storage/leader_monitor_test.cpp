@@ -34,12 +34,6 @@ TEST_F(HandoverPolicyTest, RoundTripIsNoSlowness) {
   EXPECT_EQ(run_commits(slow_commits), std::nullopt);
 }
 
-TEST_F(HandoverPolicyTest, BurstOfALargeClustersRequestsIsNoSlowness) {
-  options.node_count = 500;
-  EXPECT_EQ(run_commits(slow_commits), std::nullopt);
-  EXPECT_EQ(run_commits(std::vector(5, 600ms)), "c");
-}
-
 TEST_F(HandoverPolicyTest, DistantLeaderHandsOverToAServingMember) {
   options.name = "w";
   serving_members = {"w"};

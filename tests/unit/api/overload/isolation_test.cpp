@@ -1,5 +1,6 @@
 // Nodes of a cluster with many areas get five times the work that fits before the commit cutoff.
 
+#include "cluster/log_keys.h"
 #include "cluster/node_tree.h"
 #include "cluster/record_codec.h"
 #include "unit/api/substation_cluster.h"
@@ -240,6 +241,29 @@ TEST(OverloadIsolationTest, OverloadedGatewaysOfOneAreaCostNoOtherArea) {
   EXPECT_EQ(result.complete_count, 0);
   EXPECT_EQ(result.skip_count + result.disturbed_count, 0);
   EXPECT_LT(result.recovery_count, 5);
+}
+
+// The coordinators then learn of the commit from their poll.
+TEST(OverloadIsolationTest, LostResponseToACommitCausesNoTransactionOfAnAreaNode) {
+  OverloadedCluster cluster(/*area_count=*/6, /*substations_per_area=*/2);
+  int lost_count = 0;
+  int area_transaction_count = 0;
+  cluster.simulation.get_fault_model().get_transaction_delays = [&](const std::string& name,
+                                                                    const protocol::Transaction& transaction) {
+    area_transaction_count += name.starts_with("area") ? 1 : 0;
+    protocol::FaultModel::TransactionDelays delays;
+    if (std::ranges::count(transaction.comparisons, protocol::kCommitLog.get_head_key(), &protocol::Comparison::key) >
+        0) {
+      delays.reply.reset();
+      ++lost_count;
+    }
+    return delays;
+  };
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(cluster.run_snapshot(), std::set<Index>());
+  }
+  EXPECT_GE(lost_count, 3);
+  EXPECT_EQ(area_transaction_count, 0);
 }
 
 // Open bugs. tests/system/test_known_protocol_issues.py expects these tests to fail.
