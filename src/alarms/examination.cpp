@@ -187,7 +187,7 @@ Suspects list_suspects(const Case& inputs, const Alarm& alarm) {
   std::vector<Id> voltmeter_ids;
   std::vector<Id> flow_ids;
   visit_readings(inputs, [&](const auto&, const grid::PlanSensor& sensor, const grid::Reading& reading) {
-    if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
+    if (reading.get_origin(0) != grid::Origin::kPseudo && reading.is_usable(0)) {
       const bool is_voltmeter = sensor.kind == grid::SensorKind::kVoltage;
       std::vector<Id>& ids = is_voltmeter ? voltmeter_ids : (is_flow(sensor) ? flow_ids : sensor_ids);
       // The channels of a per-phase sensor are consecutive.
@@ -400,7 +400,7 @@ std::map<grid::RowKey, NodeValue> list_flow_magnitudes(const Case& feeders) {
   std::map<grid::RowKey, NodeValue> magnitudes;
   visit_readings(
       feeders, [&](const grid::ZonePlan& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
-        if (is_flow(sensor) && reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
+        if (is_flow(sensor) && reading.get_origin(0) != grid::Origin::kPseudo && reading.is_usable(0)) {
           const bool has_reactive_power = sensor.kind == grid::SensorKind::kBranchPower && reading.is_usable(1);
           magnitudes[get_row_key(zone, sensor)] = {
               std::hypot(reading.value[0], has_reactive_power ? reading.value[1] : 0), std::sqrt(reading.variance[0])};
@@ -450,7 +450,7 @@ std::set<Id> list_supply_sensors(const Case& feeders, Id sensor_id) {
   std::optional<Id> own_feeder_id;
   visit_readings(feeders, [&](const auto& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
     if (is_flow(sensor) && zone.branches[sensor.object].kind != grid::BranchKind::kLine) {
-      if (reading.origin != grid::Origin::kPseudo) {
+      if (reading.get_origin(0) != grid::Origin::kPseudo) {
         sensors_by_feeder.emplace(zone.feeder_id, sensor.id);
       }
     } else if (sensor.id == sensor_id) {
@@ -534,7 +534,7 @@ std::optional<LossEffect> check_trusted_sensors(const Scope& scope, Reach reach,
   visit_readings(collect_inputs(scope.later), [&](const auto& zone, const auto& sensor, const grid::Reading& reading) {
     if (const auto entry = sensors.find(sensor.id);
         entry != sensors.end() && !reads_other_phase(zone, sensor, alarm.kind())) {
-      const bool has_value = reading.origin != grid::Origin::kPseudo && reading.is_usable(0);
+      const bool has_value = reading.get_origin(0) != grid::Origin::kPseudo && reading.is_usable(0);
       is_delivered |= has_value;
       is_lost |= !has_value && entry->second;
     }

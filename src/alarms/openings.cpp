@@ -20,7 +20,7 @@ EarlierReadings collect_readings(const PublishedFeeders& feeders, SensorKeys& un
   bool has_one_stopped = false;
   calibration::visit_readings(
       collect_inputs(feeders), [&](const auto& zone, const grid::PlanSensor& sensor, const grid::Reading& reading) {
-        if (reading.origin != grid::Origin::kPseudo && reading.is_usable(0)) {
+        if (reading.get_origin(0) != grid::Origin::kPseudo && reading.is_usable(0)) {
           const bool is_running =
               estimation::compute_square_distance_from_zero(sensor, reading) > kRunningSigmaCount * kRunningSigmaCount;
           has_one_stopped |= unseen_sensors.erase(grid::get_row_key(zone, sensor)) > 0 && is_running;

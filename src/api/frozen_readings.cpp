@@ -20,7 +20,7 @@ grid::FrozenReadings collect_frozen_readings(const protocol::Estimate& estimate,
       for (std::size_t index = 0; index < zone.sensors.size(); ++index, ++reading) {
         const Index offset = zone.couplings ? zone.couplings->channels[index].get_reading_offset() : 0;
         if (reading->qualifier == grid::Qualifier::kFrozen) {
-          readings.values[{zone.sensors[index].id, offset}] = reading->value;
+          readings.values[{zone.sensors[index].id, offset}] = reading->omit_pseudo_components().value;
         }
       }
     }

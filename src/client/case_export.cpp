@@ -60,8 +60,10 @@ Readings collect_readings(const api::Table& table, bool is_three_phase) {
     grid::Reading& reading = readings[ids[row]].at(std::max(phases[row] - 1, 0));
     reading.value[component] = values[row];
     reading.variance[component] = variances[row];
-    readings[ids[row]][0].origin = static_cast<grid::Origin>(
-        std::ranges::find(grid::kOriginNames, origins[row].value()) - grid::kOriginNames.begin());
+    // The estimator uses the least trusted origin of a sensor's values.
+    grid::Origin& origin = readings[ids[row]][0].origin;
+    origin = std::max(origin, static_cast<grid::Origin>(std::ranges::find(grid::kOriginNames, origins[row].value()) -
+                                                        grid::kOriginNames.begin()));
   }
   return readings;
 }

@@ -13,6 +13,7 @@
 #include "cluster/readings/frame_list.h"
 #include "cluster/timeouts.h"
 #include "common/invariant.h"
+#include "gateway/clock_guard.h"
 #include "gateway/router_pool.h"
 #include "gateway/topology_client.h"
 #include "grid/violation.h"
@@ -118,6 +119,8 @@ class GatewayIngest final : public Ingest {
       routers_.handle_overdue_values(sender, message);
     } else if (message.has_routed_frames()) {
       routers_.handle_routed_frames(message.routed_frames());
+    } else if (message.has_clock_conflict_request() || message.has_clock_conflict_reply()) {
+      clock_guard_.handle_message(sender, message, expired_snapshot_id_);
     } else if (message.has_frame_query()) {
       repeat_frame_notices();
     } else if (message.has_slice_request()) {
@@ -130,9 +133,6 @@ class GatewayIngest final : public Ingest {
   void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body, TopologyVersion model_version,
                     FrameCallback callback) override {
     if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body.size())) {
-      if (refusal->status == IngestStatus::kLate) {
-        clock_conflict_ = {snapshot_id, environment_.get_monotonic_time(), refusal->message};
-      }
       callback(*refusal);
       return;
     }
@@ -163,6 +163,9 @@ class GatewayIngest final : public Ingest {
     return {};
   }
 
+  void record_source_time(std::int64_t time_ms) override { clock_guard_.record_source_time(time_ms, get_times()); }
+  bool admit_own_frame() override { return clock_guard_.admit_own_frame(get_times()); }
+
   void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) override {
     if (const std::optional<std::int64_t> time_ms = clock_.get_time_ms()) {
       topology_client_.submit_change(request, *time_ms, std::move(callback));
@@ -192,9 +195,8 @@ class GatewayIngest final : public Ingest {
     if (!reason.empty()) {
       return reason;
     }
-    if (clock_conflict_.snapshot_id > expired_snapshot_id_ &&
-        environment_.get_monotonic_time() - clock_conflict_.time <= cluster_.get_frame_lead_limit()) {
-      return clock_conflict_.description;
+    if (std::optional<std::string> conflict = clock_guard_.describe_conflict(expired_snapshot_id_)) {
+      return conflict;
     }
     if (!routers_.is_ready() || view_.get_placement_revision() == 0) {
       return kNoModelReason;
@@ -207,13 +209,6 @@ class GatewayIngest final : public Ingest {
  private:
   // The snapshot ID, the model version and the area of the streams.
   using NoticeKey = std::tuple<SnapshotId, TopologyVersion, Index>;
-
-  // The last frame that was refused because of a cluster time which no frame has confirmed.
-  struct ClockConflict {
-    SnapshotId snapshot_id = 0;
-    Duration time{};
-    std::string description;
-  };
 
   struct CoordinatorStatus {
     Duration reply_time;
@@ -263,7 +258,9 @@ class GatewayIngest final : public Ingest {
     return view_.get_decided_snapshot_id() + cluster_.period.count();
   }
 
-  [[nodiscard]] std::optional<FrameResult> find_refusal(SnapshotId snapshot_id, std::size_t body_size) const {
+  [[nodiscard]] ClockGuard::Times get_times() const { return {clock_.get_time_ms().value_or(0), expired_snapshot_id_}; }
+
+  std::optional<FrameResult> find_refusal(SnapshotId snapshot_id, std::size_t body_size) {
     if (snapshot_id <= 0 || snapshot_id % cluster_.period.count() != 0) {
       return FrameResult{IngestStatus::kInvalid,
                          fmt::format("snapshot ID {} is not a positive multiple of the period, {} ms", snapshot_id,
@@ -279,13 +276,8 @@ class GatewayIngest final : public Ingest {
                                      cluster_.get_frame_lead_limit().count(), *time_ms)};
     }
     // The coordinators do not expire such a snapshot on the clocks' word alone.
-    if (const Duration age(*time_ms - snapshot_id);
-        snapshot_id > expired_snapshot_id_ && age > cluster_.cutoffs.commit + kUnconfirmedTimeLimit) {
-      return FrameResult{
-          IngestStatus::kLate,
-          fmt::format("snapshot ID {} is {} s behind the cluster time {}; check the clocks of the source "
-                      "and of the stores",
-                      snapshot_id, age / std::chrono::seconds(1), *time_ms)};
+    if (const std::optional<std::string> conflict = clock_guard_.record_source_time(snapshot_id, get_times())) {
+      return FrameResult{IngestStatus::kLate, "snapshot ID " + *conflict};
     }
     std::size_t byte_count = decoding_byte_count_ + body_size;
     routers_.visit_routers([&byte_count](const FrameRouter& router) { byte_count += router.get_byte_count(); });
@@ -583,7 +575,7 @@ class GatewayIngest final : public Ingest {
   ClusterDescription cluster_;
   NodeTree tree_{cluster_};
   ParentLink parents_{environment_, cluster_, tree_, kProbedParentTimeout};
-  ClockConflict clock_conflict_;
+  ClockGuard clock_guard_{environment_, cluster_};
   StorePool stores_ = cluster_.get_store_pool();
   BlobClient blobs_;
   ClusterClock clock_;

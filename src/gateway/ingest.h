@@ -82,6 +82,9 @@ class Ingest : public Role {
   }
   // The snapshot then does not wait for the stream. A frame that arrives before the commit is still used.
   virtual FrameResult declare_stream_failed(SnapshotId snapshot_id, const std::string& stream) = 0;
+  // For telemetry, whose frames and failures have the cluster's own time: see ClockGuard.
+  virtual void record_source_time(std::int64_t time_ms) = 0;
+  virtual bool admit_own_frame() = 0;
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
   // For a request that is read now. Empty until the gateway has read the topology log.
   [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;

@@ -12,7 +12,11 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kLabelledVersion = 0x10001;
 constexpr int kOriginShift = 16;
+constexpr int kOriginWidth = 2;
+constexpr std::uint32_t kOriginMask = 3;
+constexpr auto kLastOrigin = static_cast<std::uint32_t>(Origin::kPseudo);
 constexpr auto kFirstSensorComponent = static_cast<std::uint32_t>(Component::kSymVoltageSensor);
 constexpr auto kLastSensorType = static_cast<std::uint32_t>(Component::kAsymCurrentSensor) - kFirstSensorComponent;
 
@@ -22,7 +26,34 @@ struct Block {
   std::string_view ids;
   std::array<std::string_view, kSensorColumnCount> columns;  // empty if absent
   Origin origin = Origin::kMeasured;
+  ValueLabels labels;
 };
+
+std::uint32_t encode_labels(const ValueLabels& labels) {
+  std::uint32_t bits = 0;
+  int shift = 0;
+  for (const auto& origins : labels.origins) {
+    for (const Origin origin : origins) {
+      bits |= (kLastOrigin - static_cast<std::uint32_t>(origin)) << std::exchange(shift, shift + kOriginWidth);
+    }
+  }
+  return bits | (static_cast<std::uint32_t>(labels.has_deadband) << shift);
+}
+
+ValueLabels decode_labels(std::uint32_t bits) {
+  ValueLabels labels;
+  for (auto& origins : labels.origins) {
+    for (Origin& origin : origins) {
+      const std::uint32_t distance = std::exchange(bits, bits >> kOriginWidth) & kOriginMask;
+      if (distance > kLastOrigin) {
+        throw InputError("binary frame: a value's origin: expected 0 to {}, got {}", kLastOrigin, distance);
+      }
+      origin = static_cast<Origin>(kLastOrigin - distance);
+    }
+  }
+  labels.has_deadband = bits != 0;
+  return labels;
+}
 
 template <typename Number>
 Number load_number(std::string_view bytes, std::size_t index) {
@@ -47,10 +78,10 @@ std::uint32_t take_uint32(std::string_view& body, std::string_view field) {
   return load_number<std::uint32_t>(take_bytes(body, sizeof(std::uint32_t), field), 0);
 }
 
-Block take_block(std::string_view& body) {
+Block take_block(std::string_view& body, bool has_labels) {
   const std::uint32_t type_and_origin = take_uint32(body, "sensor_type");
   const auto sensor_type = static_cast<std::uint16_t>(type_and_origin);
-  const std::uint32_t origin = type_and_origin >> kOriginShift;
+  const std::uint32_t origin = (type_and_origin >> kOriginShift) & (has_labels ? kOriginMask : ~0U);
   if (origin >= kOriginNames.size()) {
     throw InputError("binary frame: origin: expected 0 to {}, got {}", kOriginNames.size() - 1, origin);
   }
@@ -59,6 +90,9 @@ Block take_block(std::string_view& body) {
   }
   Block block{static_cast<Component>(kFirstSensorComponent + sensor_type), take_uint32(body, "row_count")};
   block.origin = static_cast<Origin>(origin);
+  if (has_labels) {
+    block.labels = decode_labels(type_and_origin >> (kOriginShift + kOriginWidth));
+  }
   const std::uint32_t column_mask = take_uint32(body, "column_mask");
   block.ids = take_bytes(body, block.row_count * sizeof(Id), "id");
   for (std::uint32_t bits = column_mask; bits != 0; bits &= bits - 1) {
@@ -109,7 +143,8 @@ void append_block(std::string& body, Component component, const std::vector<cons
     }
   }
   const std::uint32_t sensor_type = static_cast<std::uint32_t>(component) - kFirstSensorComponent;
-  const auto origin = static_cast<std::uint32_t>(rows.front()->origin);
+  const auto origin =
+      static_cast<std::uint32_t>(rows.front()->origin) | (encode_labels(rows.front()->labels) << kOriginWidth);
   append_numbers<std::uint32_t>(
       body, {sensor_type | origin << kOriginShift, static_cast<std::uint32_t>(rows.size()), column_mask});
   append_numbers(body, ids);
@@ -124,15 +159,16 @@ void read_binary_frame(std::string_view body, ViolationList& violations,
                        const std::function<bool(const MeasuredRow&)>& consume_measured,
                        const std::function<void(const SensorUpdate&)>& consume) {
   take_bytes(body, kBinaryFrameMagic.size(), "magic");
-  if (const std::uint32_t version = take_uint32(body, "version"); version != kVersion) {
+  const std::uint32_t version = take_uint32(body, "version");
+  if (version != kVersion && version != kLabelledVersion) {
     throw InputError("binary frame: version: expected {}, got {}", kVersion, version);
   }
   for (std::uint32_t block_count = take_uint32(body, "block_count"); block_count > 0; --block_count) {
-    const Block block = take_block(body);
-    SensorUpdate update{.component = block.component, .origin = block.origin};
+    const Block block = take_block(body, version == kLabelledVersion);
+    SensorUpdate update{.component = block.component, .origin = block.origin, .labels = block.labels};
     update.phases.resize(get_phase_count(block.component));
     const bool has_measured_rows =
-        !is_asymmetric_sensor(block.component) &&
+        !is_asymmetric_sensor(block.component) && block.labels == ValueLabels() &&
         std::ranges::all_of(std::span(block.columns).subspan(kSigmaColumn), &std::string_view::empty);
     for (std::size_t row = 0; row < block.row_count; ++row) {
       const std::array values{load_value(block.columns[0], row), load_value(block.columns[1], row)};
@@ -149,14 +185,17 @@ void read_binary_frame(std::string_view body, ViolationList& violations,
 }
 
 std::string encode_binary_frame(std::span<const SensorUpdate> updates) {
-  std::map<std::pair<Component, Origin>, std::vector<const SensorUpdate*>> blocks;
+  std::map<std::tuple<Component, Origin, ValueLabels>, std::vector<const SensorUpdate*>> blocks;
   for (const SensorUpdate& update : updates) {
-    blocks[{update.component, update.origin}].push_back(&update);
+    blocks[{update.component, update.origin, update.labels}].push_back(&update);
   }
   std::string body(kBinaryFrameMagic);
-  append_numbers<std::uint32_t>(body, {kVersion, static_cast<std::uint32_t>(blocks.size())});
+  const bool has_labels = std::ranges::any_of(
+      blocks, [](const auto& block) { return std::get<ValueLabels>(block.first) != ValueLabels(); });
+  append_numbers<std::uint32_t>(body,
+                                {has_labels ? kLabelledVersion : kVersion, static_cast<std::uint32_t>(blocks.size())});
   for (const auto& [key, rows] : blocks) {
-    append_block(body, key.first, rows);
+    append_block(body, std::get<Component>(key), rows);
   }
   return body;
 }

@@ -8,6 +8,9 @@
 //           for each bit of column_mask, ascending: float64 value[row_count][width]
 //
 // sensor_type counts from Component::kSymVoltageSensor. grid/attributes.h defines the columns. NaN means "not given".
+//
+// A gateway's own frame with ValueLabels has the version 0x10001. Above the two bits of `origin`, it then has two bits
+// for each phase and value, which count down from kPseudo, and one for has_deadband.
 
 #include <functional>
 

@@ -11,12 +11,23 @@
 
 namespace gridse::grid {
 
+// What only telemetry knows of a sensor's values.
+struct ValueLabels {
+  // By phase and index of SensorValues::measured: the origins that are more trusted than the sensor's.
+  std::array<std::array<Origin, 2>, kPhaseCount> origins{
+      {{Origin::kPseudo, Origin::kPseudo}, {Origin::kPseudo, Origin::kPseudo}, {Origin::kPseudo, Origin::kPseudo}}};
+  bool has_deadband = false;  // as in Reading
+
+  auto operator<=>(const ValueLabels&) const = default;
+};
+
 // One sensor's entry in a frame, in SI units.
 struct SensorUpdate {
   Id id = 0;
   Component component = Component::kSymVoltageSensor;
   boost::container::small_vector<SensorValues, 1> phases{SensorValues{}};  // as Sensor::phases
-  Origin origin = Origin::kMeasured;
+  Origin origin = Origin::kMeasured;                                       // the least trusted of its values
+  ValueLabels labels;                                                      // only the binary form keeps them
 
   bool operator==(const SensorUpdate&) const = default;
 };

@@ -88,6 +88,10 @@ void FreezeDetector::History::add_reading(const Reading& reading, std::int64_t r
     is_frozen = false;
   } else if (have_others_moved && !is_frozen && !is_near_zero(reading)) {
     ++repeat_count;
+    if (reading.has_deadband) {
+      longest_repeat_count = std::max(longest_repeat_count, static_cast<float>(repeat_count));
+      return;
+    }
     is_frozen = (has_history && static_cast<float>(repeat_count) >= get_repeat_limit()) ||
                 std::pow(estimate_repeat_probability(), repeat_count) < kChanceLimit;
   }
@@ -112,7 +116,7 @@ std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int
   if (is_new) {
     bool has_change = false;
     visit_readings([&](Index sensor, const Reading& reading) {
-      has_change = has_change || histories_[sensor].is_changed_by(reading);
+      has_change = has_change || histories_[sensor].is_changed_by(reading.omit_pseudo_components());
     });
     have_others_moved = has_change || has_other_stream_moved(stream, snapshot_id);
     stream = {snapshot_id, has_change};
@@ -120,7 +124,8 @@ std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int
     while (moving_frame_counts_.size() > kMovingSnapshotLimit) moving_frame_counts_.erase(moving_frame_counts_.begin());
   }
   std::vector<OverdueValue> overdue_values;
-  visit_readings([&](Index sensor, Reading& reading) {
+  visit_readings([&](Index sensor, Reading& marked_reading) {
+    const Reading reading = marked_reading.omit_pseudo_components();
     History& history = histories_[sensor];
     if (is_new && reading.is_measured() && snapshot_id > history.snapshot_id) {
       history.add_reading(reading, snapshot_id, have_others_moved);
@@ -131,7 +136,7 @@ std::vector<OverdueValue> FreezeDetector::mark_readings(Stream& stream, std::int
     }
     // A held copy of a frozen value is no better.
     if (history.is_frozen && reading.origin != Origin::kPseudo && history.has_value(reading)) {
-      reading.qualifier = Qualifier::kFrozen;
+      marked_reading.qualifier = Qualifier::kFrozen;
     }
   });
   return overdue_values;

@@ -6,7 +6,8 @@
 // Nothing states a sensor's resolution, deadband or polling interval. But they all show in the intervals between its
 // changes, so a value is frozen after a multiple of the longest recent interval. A sensor that has not repeated a value
 // needs fewer repetitions if its steps show a resolution far below its noise. A value within the noise of 0 is never
-// frozen: meters clamp it, and it is the evidence of an outage.
+// frozen: meters clamp it, and it is the evidence of an outage. Nor is one that has a deadband. The pseudo component of
+// a reading plays no part.
 
 #include <map>
 #include <span>

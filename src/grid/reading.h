@@ -52,18 +52,44 @@ struct Reading {
   std::array<double, 2> value{std::numeric_limits<double>::quiet_NaN(), std::numeric_limits<double>::quiet_NaN()};
   // Positive. Infinite where the value was not delivered or the sensor is switched off.
   std::array<double, 2> variance{std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
-  Origin origin = Origin::kMeasured;
+  Origin origin = Origin::kMeasured;  // the least trusted of the sensor's values
   Qualifier qualifier = Qualifier::kNone;
   // The reactive power fell with `step`.
   bool is_step_reactive : 1 = false;
   // `step` is the sum of several falls, or a part of it has returned.
   bool is_step_compound : 1 = false;
+  // A working sensor may repeat the measured value (grid/freeze_detector.h). It is not stored.
+  bool has_deadband : 1 = false;
+  // Use get_origin and set_origins. GCC 12 cannot initialize an aggregate with a bit field of an enumeration.
+  std::uint8_t first_origin : 2 = static_cast<std::uint8_t>(Origin::kPseudo);
+  std::uint8_t second_origin : 2 = static_cast<std::uint8_t>(Origin::kPseudo);
   // An earlier value[0] minus its successor, if that fall has not been undone (grid/step_detector.h). A sensor that
   // delivered nothing can have one.
   float step = 0;
 
   [[nodiscard]] bool is_usable(std::size_t component) const { return std::isfinite(variance[component]); }
   [[nodiscard]] bool is_measured() const { return origin == Origin::kMeasured && (is_usable(0) || is_usable(1)); }
+  [[nodiscard]] Origin get_origin(std::size_t component) const {
+    return std::min(origin, static_cast<Origin>(component == 0 ? first_origin : second_origin));
+  }
+  // Of value[0] and value[1]. They have an effect if they are more trusted than `origin`.
+  void set_origins(Origin first, Origin second) {
+    first_origin = static_cast<std::uint8_t>(first);
+    second_origin = static_cast<std::uint8_t>(second);
+  }
+  [[nodiscard]] bool has_mixed_origins() const { return get_origin(0) != origin || get_origin(1) != origin; }
+
+  // Returns what the sensor itself has delivered, with the most trusted origin of that.
+  [[nodiscard]] Reading omit_pseudo_components() const {
+    if (!has_mixed_origins()) return *this;
+    Reading reading{.origin = std::min(get_origin(0), get_origin(1)), .has_deadband = has_deadband};
+    for (std::size_t component = 0; component < 2; ++component) {
+      if (get_origin(component) == Origin::kPseudo) continue;
+      reading.value[component] = value[component];
+      reading.variance[component] = variance[component];
+    }
+    return reading;
+  }
 
   // A frozen value counts as not delivered.
   void drop_if_frozen() {

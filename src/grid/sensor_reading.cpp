@@ -169,6 +169,28 @@ SensorValues overlay_values(const SensorValues& stored, const SensorValues& give
   return {{select_column(0), select_column(1)}, select_column(2), {select_column(3), select_column(4)}};
 }
 
+// `reading` combines `phase_count` phases of `update`. Only the two parts of a power are independent.
+void copy_labels(const SensorUpdate& update, std::size_t first_phase, std::size_t phase_count, Reading& reading) {
+  reading.origin = update.origin;
+  if (update.labels == ValueLabels()) {
+    return;
+  }
+  const bool is_power = get_quantity(update.component) == Quantity::kPower;
+  const auto get_origin = [&](std::size_t component) {
+    Origin origin = Origin::kMeasured;
+    for (std::size_t phase = first_phase; phase < first_phase + phase_count; ++phase) {
+      for (std::size_t part = 0; part < 2; ++part) {
+        if (update.phases.at(phase).measured[part] && (part == component || !is_power)) {
+          origin = std::max(origin, update.labels.origins.at(phase)[part]);
+        }
+      }
+    }
+    return reading.is_usable(component) && origin < update.origin ? origin : Origin::kPseudo;
+  };
+  reading.set_origins(get_origin(0), get_origin(1));
+  reading.has_deadband = update.labels.has_deadband;
+}
+
 // Calls visit(const Phases&) with get_values(phase) for each phase of the sensor.
 template <typename Getter, typename Visitor>
 auto visit_phases(const Sensor& sensor, Getter get_values, Visitor visit) {
@@ -234,7 +256,7 @@ void convert_measured_values(const FrameCatalog::Member& member, const std::arra
     validate_values(sensor, update.id, phases, violations);
     return convert_values(sensor, phases, u_rated);
   });
-  reading.origin = update.origin;
+  copy_labels(update, 0, get_phase_count(sensor.component), reading);
   return reading;
 }
 
@@ -263,7 +285,9 @@ std::array<Reading, kPhaseCount> convert_phase_update(const Sensor& sensor, doub
     readings[phase] = convert_values(sensor, Phases<1>{values},
                                      quantity == Quantity::kVoltage ? u_rated / std::numbers::sqrt3 : u_rated,
                                      kBasePower / kPhaseCount);
-    readings[phase].origin = update == nullptr ? Origin::kMeasured : update->origin;
+    if (update != nullptr) {
+      copy_labels(*update, phase, 1, readings[phase]);
+    }
   }
   return readings;
 }

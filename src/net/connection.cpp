@@ -240,6 +240,12 @@ Connection::Connection(EventLoop& loop) : socket_(std::make_unique<Socket>(*this
 
 Connection::~Connection() = default;
 
+void Connection::allow_tls_renegotiation() {
+  if (socket_->tls_stream) {
+    socket_->tls_stream->allow_renegotiation();
+  }
+}
+
 void Connection::connect(const Address& address, const TlsContext& tls_context, Duration attempt_timeout) {
   const bool is_numeric = is_ip_address(address.host);
   if (tls_context) {

@@ -32,6 +32,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Tries each IP address of `address` in turn, for up to `attempt_timeout`. A null `tls_context` selects plain TCP.
   void connect(const Address& address, const TlsContext& tls_context, Duration attempt_timeout);
+  // Call it directly after connect. The server may then renegotiate TLS 1.2. Writes wait for its end, so reading must
+  // not be paused.
+  void allow_tls_renegotiation();
   // Queues `parts`, ignoring null and empty ones. They are sent once the connection is open.
   void write(std::initializer_list<SharedBytes> parts);
   // Discards the queue. No handle_ function is called afterwards.

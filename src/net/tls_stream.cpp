@@ -57,6 +57,11 @@ const BIO_METHOD* TlsStream::get_bio_method() {
   return shared_method;
 }
 
+void TlsStream::allow_renegotiation() {
+  allows_renegotiation_ = true;
+  SSL_clear_options(session_.get(), SSL_OP_NO_RENEGOTIATION);
+}
+
 void TlsStream::start_handshake(TlsSide side, Handler handler) {
   (side == TlsSide::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
   continue_handshake(std::move(handler));
@@ -88,6 +93,28 @@ void TlsStream::start_read(Handler handler) {
     }
     byte_count += result;
   }
+  if (allows_renegotiation_ && !read_error_ && !encrypt_deferred_plaintext()) {
+    read_error_ = asio::error::broken_pipe;
+  }
+  if (!allows_renegotiation_ || output_.empty()) {
+    finish_read(byte_count, std::move(handler));
+    return;
+  }
+  send_output([this, byte_count, handler = std::move(handler)](error_code error) mutable {
+    read_error_ = read_error_ ? read_error_ : error;
+    finish_read(byte_count, std::move(handler));
+  });
+}
+
+bool TlsStream::encrypt_deferred_plaintext() {
+  if (deferred_plaintext_.empty() || SSL_in_init(session_.get()) != 0) {
+    return true;
+  }
+  const std::string plaintext = std::exchange(deferred_plaintext_, {});
+  return SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size())) > 0;
+}
+
+void TlsStream::finish_read(std::size_t byte_count, Handler handler) {
   if (byte_count == 0 && !read_error_) {
     receive_ciphertext(std::move(handler), &TlsStream::start_read);
   } else {
@@ -108,7 +135,9 @@ void TlsStream::start_write(std::span<const asio::const_buffer> buffers, Handler
     if (record.size() < record_size) {
       record = asio::buffer(gathered, asio::buffer_copy(asio::buffer(gathered), remaining_buffers));
     }
-    if (SSL_write(session_.get(), record.data(), static_cast<int>(record_size)) <= 0) {
+    if (allows_renegotiation_ && SSL_in_init(session_.get()) != 0) {
+      deferred_plaintext_.append(static_cast<const char*>(record.data()), record_size);
+    } else if (SSL_write(session_.get(), record.data(), static_cast<int>(record_size)) <= 0) {
       asio::post(socket_.get_executor(), std::bind_front(std::move(handler), error_code(asio::error::broken_pipe), 0));
       return;
     }
@@ -133,15 +162,22 @@ void TlsStream::receive_ciphertext(Handler handler, void (TlsStream::*resume)(Ha
 }
 
 void TlsStream::send_output(std::function<void(error_code)> on_sent) {
+  if (std::exchange(is_sending_, true)) {
+    asio::post(socket_.get_executor(), std::bind_front(std::move(on_sent), error_code()));
+    return;
+  }
   auto bytes = std::make_unique<std::string>(std::exchange(output_, {}));
   const asio::const_buffer buffer = asio::buffer(*bytes);
   // The default would send 64 KB at a time.
   const auto get_next_size = [buffer](error_code error, std::size_t /*sent_bytes*/) {
     return error ? 0 : buffer.size();
   };
-  asio::async_write(
-      socket_, buffer, get_next_size,
-      [bytes = std::move(bytes), on_sent = std::move(on_sent)](error_code error, std::size_t) { on_sent(error); });
+  auto on_written = [this, bytes = std::move(bytes), on_sent = std::move(on_sent)](error_code error,
+                                                                                   std::size_t) mutable {
+    is_sending_ = false;
+    error || output_.empty() ? on_sent(error) : send_output(std::move(on_sent));
+  };
+  asio::async_write(socket_, buffer, get_next_size, std::move(on_written));
 }
 
 error_code TlsStream::get_error(int result) {

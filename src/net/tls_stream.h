@@ -34,6 +34,8 @@ class TlsStream {
 
   SSL* get_session() { return session_.get(); }
 
+  // For a client. It needs a pending read at all times.
+  void allow_renegotiation();
   void start_handshake(TlsSide side, Handler handler);
   // The plaintext is at the start of the read buffer.
   void start_read(Handler handler);
@@ -45,7 +47,11 @@ class TlsStream {
   void continue_handshake(Handler handler);
   // Sets `input_` to the next received bytes, and then calls `resume`.
   void receive_ciphertext(Handler handler, void (TlsStream::*resume)(Handler));
+  // Leaves `output_` to a send that is in progress.
   void send_output(std::function<void(boost::system::error_code)> on_sent);
+  // Returns false on an error.
+  bool encrypt_deferred_plaintext();
+  void finish_read(std::size_t byte_count, Handler handler);
   // Interprets the result of an OpenSSL call. A lack of input is no error.
   boost::system::error_code get_error(int result);
 
@@ -57,6 +63,10 @@ class TlsStream {
   std::string output_;
   // Reported once the plaintext before it has been read.
   boost::system::error_code read_error_;
+  bool allows_renegotiation_ = false;
+  bool is_sending_ = false;
+  // What was written during a renegotiation.
+  std::string deferred_plaintext_;
 };
 
 }  // namespace gridse::net

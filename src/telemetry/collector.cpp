@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/cluster_clock.h"
 #include "telemetry/outstation/dating.h"
 #include "telemetry/points/row_parser.h"
 
@@ -19,6 +20,7 @@ Collector::Collector(TelemetryModel& model, Timing timing, std::int64_t time_ms,
       handlers_(std::move(handlers)),
       matcher_(model, statuses_, handlers_.observers),
       live_interruption_counts_(model.map.points.size()),
+      has_clock_agreed_(model.config.sources.size()),
       tracker_(model, statuses_, timing.period),
       substitutes_(model, statuses_, timing.period),
       monitor_(model, statuses_, tracker_, substitutes_, timing.period),
@@ -58,6 +60,7 @@ void Collector::record_message(Index source, const Message& message, std::int64_
                     message.is_unsynchronized,
                     message.is_audited,
                     message.repeats_payload};
+  delivery.has_deadband = message.has_deadband;
   if (message.max_age) delivery.sent_after_ms = arrival_time_ms - message.max_age->count();
   const std::vector<PointSample> samples = matcher_.match_message(source, message, arrival_time_ms);
   // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
@@ -79,15 +82,21 @@ void Collector::record_message(Index source, const Message& message, std::int64_
   }
 }
 
-void Collector::date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) const {
+void Collector::date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) {
   const SourceConfig& config = model_.config.sources[source];
   if (model_.map.points[point].is_measurement()) {
     outstation::date_measurement(message, config, timing_, delivery);
     return;
   }
   // A state may have changed at any time since a gateway last confirmed it, even on another connection.
-  const std::int64_t confirmation_time_ms =
-      std::max(tracker_.get_confirmation_time_ms(point), outstations_.get_peer_progress_time_ms(source));
+  const std::int64_t peer_time_ms = outstations_.get_peer_progress_time_ms(source);
+  std::int64_t confirmation_time_ms = std::max(tracker_.get_confirmation_time_ms(point), peer_time_ms);
+  // No probe confirms a state without events. The other gateway has polled it within an interval of its last probe.
+  if (model_.map.points[point].is_only_polled) {
+    const Milliseconds interval = std::max(config.find_outstation_options()->poll_interval, timing_.period);
+    confirmation_time_ms = std::max(std::exchange(poll_times_ms_[point], delivery.arrival.earliest_ms),
+                                    peer_time_ms - (interval + timing_.period).count());
+  }
   if (confirmation_time_ms != 0) {
     delivery.arrival.earliest_ms = std::min(delivery.arrival.earliest_ms, confirmation_time_ms + 1);
   }
@@ -132,6 +141,9 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
     add_switch_state(source, sample, delivery);
     return;
   }
+  if (sample.time_ms && sample.value && !delivery.is_fetched && !delivery.is_unsynchronized) {
+    record_device_time(source, *sample.time_ms, arrival_time_ms);
+  }
   if (sample.is_heartbeat && (is_early || is_undated)) return;
   // An early value cannot be used, but no heartbeat may confirm the one that it has replaced. A withdrawal applies
   // whatever its time.
@@ -145,6 +157,13 @@ void Collector::handle_sample(Index source, const PointSample& sample, const Del
   }
   if (!is_early && !is_undated && !sample.is_heartbeat && !model_.is_outstation_point(sample.point))
     add_measurement(source, sample, delivery);
+}
+
+void Collector::record_device_time(Index source, std::int64_t device_time_ms, std::int64_t time_ms) {
+  const Milliseconds age(time_ms - device_time_ms);
+  if (age < -protocol::kUnconfirmedTimeLimit) return;
+  if (age <= protocol::kUnconfirmedTimeLimit) has_clock_agreed_[source] = true;
+  if (has_clock_agreed_[source]) newest_device_time_ms_ = std::max(newest_device_time_ms_, device_time_ms);
 }
 
 void Collector::add_switch_state(Index source, const PointSample& sample, const Delivery& delivery) {
@@ -234,6 +253,11 @@ void Collector::handle_stream_message(Index source, const Message& message, std:
 }
 
 std::int64_t Collector::release_due_frames(std::int64_t time_ms) {
+  const std::int64_t snapshot_id = timing_.get_last_snapshot_id(time_ms);
+  if (handlers_.on_device_time && newest_device_time_ms_ != 0 &&
+      std::exchange(device_time_snapshot_id_, snapshot_id) != snapshot_id) {
+    handlers_.on_device_time(std::exchange(newest_device_time_ms_, 0));
+  }
   forward_reports(time_ms);
   end_switched_holds(time_ms);
   const std::int64_t request_time_ms = replicator_.send_due_requests(time_ms);

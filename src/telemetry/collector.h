@@ -24,6 +24,8 @@ class Collector {
     FrameAssembler::FailureHandler on_stream_failure;  // optional
     outstation::Tracker::Handlers outstations;
     DoubtReporter::NoticeHandler on_switch_doubts;  // optional
+    // Optional. Gets the newest time that a device has sent since the last call, about once per period.
+    std::function<void(std::int64_t time_ms)> on_device_time;
   };
 
   // `model` must outlive the collector, which binds its points to each activated network. `peers` are the other
@@ -41,6 +43,8 @@ class Collector {
   void handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms);
   // For a source without probes, whose messages have ascending times and so are its progress.
   void handle_stream_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  // `device_time_ms` is that of a live message.
+  void record_device_time(Index source, std::int64_t device_time_ms, std::int64_t time_ms);
   // Call it when an outstation's connection has changed. Returns the time at which release_due_frames calls it.
   std::int64_t update_links(std::int64_t time_ms);
   void handle_peer_message(const std::string& sender, const protocol::Envelope& message, std::int64_t time_ms);
@@ -59,7 +63,7 @@ class Collector {
 
  private:
   void record_message(Index source, const Message& message, std::int64_t arrival_time_ms);
-  void date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery) const;
+  void date_outstation_value(Index source, Index point, const Message& message, Delivery& delivery);
   void release_frames(std::int64_t time_ms);
   // Returns whether the sample can be newer than those that have arrived.
   bool record_delivery(Index source, const PointSample& sample, const Delivery& delivery);
@@ -82,10 +86,16 @@ class Collector {
   PointMatcher matcher_;
   // By point index: the interruption count of its source at its last sample that was not fetched.
   std::vector<std::optional<std::uint32_t>> live_interruption_counts_;
+  // By the index of an outstation's state without events: when its last value was read at the earliest.
+  boost::unordered_flat_map<Index, std::int64_t> poll_times_ms_;
   std::optional<SwitchingGraph> graph_;  // if a point has a hold, or is a status or a tap
   // The fetched reports with a time, until the holds have been compared with them.
   SwitchingGraph::ChangeTimes fetched_report_times_ms_;
   std::optional<std::int64_t> aligned_snapshot_id_;  // of a measurement in the current message
+  // By source index: whether its clock has ever agreed with the cluster's. Otherwise it says nothing about that one.
+  std::vector<bool> has_clock_agreed_;
+  std::int64_t newest_device_time_ms_ = 0;    // since on_device_time
+  std::int64_t device_time_snapshot_id_ = 0;  // of that call
   bool has_read_log_ = true;
   std::optional<LoggedModel> pending_model_;  // until the frames of the previous model have left
   std::optional<std::size_t> unbound_row_number_;

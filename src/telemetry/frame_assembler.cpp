@@ -15,6 +15,13 @@ void store_value(const Point& point, const LabelledValue& labelled, grid::Sensor
   const auto& [value, angle, angle_sigma] = labelled.value;
   grid::SensorValues& values = update.phases[point.phase];
   grid::SensorValues& first = update.phases.front();
+  auto& origins = update.labels.origins.at(point.phase);
+  if (labelled.origin == grid::Origin::kMeasured) {
+    const bool is_first = std::ranges::count(update.labels.origins | std::views::join, grid::Origin::kMeasured) == 0;
+    update.labels.has_deadband = labelled.has_deadband && (is_first || update.labels.has_deadband);
+  }
+  origins[point.get_part()] = labelled.origin;
+  if (angle) origins[1] = labelled.origin;
   update.origin = std::max(update.origin, labelled.origin);
   values.measured[point.get_part()] = value;
   if (angle) values.measured[1] = angle;
@@ -52,7 +59,8 @@ std::optional<LabelledValue> add_terms(const std::optional<LabelledValue>& first
   if (!first || !second || !std::isfinite(first->value.value + second->value.value)) return std::nullopt;
   return LabelledValue{{first->value.value + second->value.value},
                        std::hypot(first->sigma, second->sigma),
-                       std::max(first->origin, second->origin)};
+                       std::max(first->origin, second->origin),
+                       first->has_deadband && second->has_deadband};
 }
 
 }  // namespace
@@ -188,7 +196,7 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
   const std::int64_t snapshot_id = timing_.get_last_snapshot_id(time_ms);
   for (Index source = 0; source < source_states_.size(); ++source) {
     const SourceStatus& status = statuses_[source];
-    auto& [interruption_count, outage_snapshot_id, complete_snapshot_id] = source_states_[source];
+    auto& [interruption_count, outage_snapshot_id, complete_snapshot_id, is_left_to_peer] = source_states_[source];
     const bool has_outage = was_paused || incomplete_sources_.contains(source) || !status.is_delivering() ||
                             interruption_count != status.get_interruption_count();
     // The minimum applies after the clock has been set back.
@@ -220,6 +228,14 @@ bool FrameAssembler::is_stream_complete(const Stream& stream, std::int64_t snaps
   return std::ranges::all_of(stream.sources, [&](Index source) { return is_complete(source, snapshot_id); });
 }
 
+bool FrameAssembler::is_left_to_peer(const Stream& stream) const {
+  auto outstations = stream.sources | std::views::filter([this](Index source) {
+                       return model_.config.sources[source].find_outstation_options() != nullptr;
+                     });
+  return !outstations.empty() &&
+         std::ranges::all_of(outstations, [this](Index source) { return source_states_[source].is_left_to_peer; });
+}
+
 bool FrameAssembler::has_expected_values(std::int64_t snapshot_id, const Stream& stream,
                                          const PendingFrame& frame) const {
   if (is_stream_complete(stream, snapshot_id)) return false;
@@ -232,6 +248,7 @@ bool FrameAssembler::has_expected_values(std::int64_t snapshot_id, const Stream&
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
   if (stream.awaited_count == 0) return true;
+  if (is_left_to_peer(stream)) return false;
   if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
   if (age >= timing_.get_last_release_delay()) return true;
   if (frame.arrived_count == stream.awaited_count) return true;
@@ -281,6 +298,9 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
   }
   std::erase_if(updates,
                 [this](const auto& update) { return !is_usable(update, model_.network.catalog.is_three_phase()); });
+  for (grid::SensorUpdate& update : updates) {
+    std::ranges::replace(update.labels.origins | std::views::join, update.origin, grid::Origin::kPseudo);
+  }
   const std::string& name = model_.network.catalog.get_stream_names()[stream];
   if (!updates.empty()) {
     on_frame_({snapshot_id, name, std::move(updates)});

@@ -92,6 +92,9 @@ class FrameAssembler {
   void merge_interval(Index point, ArrivalInterval interval);
   // The outages of these sources continue, because another gateway may hold values that this one lacks.
   void set_incomplete_sources(std::set<Index> sources) { incomplete_sources_ = std::move(sources); }
+  // Another gateway has the outstation's values, and this one has none. The two frames would have the same rank, so no
+  // frame is released for a stream whose outstations are all left to a peer.
+  void set_left_to_peer(Index source, bool is_left) { source_states_[source].is_left_to_peer = is_left; }
 
  private:
   struct Stream {
@@ -125,6 +128,7 @@ class FrameAssembler {
     std::optional<std::uint32_t> interruption_count;  // when it was last seen; empty if it was not delivering
     std::int64_t outage_snapshot_id = 0;              // the newest snapshot whose values may have been lost
     std::int64_t complete_snapshot_id = 0;
+    bool is_left_to_peer = false;
   };
 
   void record_outages(std::int64_t time_ms, bool was_paused);
@@ -134,6 +138,7 @@ class FrameAssembler {
     return source_states_[source].complete_snapshot_id == snapshot_id;
   }
   [[nodiscard]] bool is_stream_complete(const Stream& stream, std::int64_t snapshot_id) const;
+  [[nodiscard]] bool is_left_to_peer(const Stream& stream) const;
   [[nodiscard]] bool has_expected_values(std::int64_t snapshot_id, const Stream& stream,
                                          const PendingFrame& frame) const;
   [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,

@@ -34,7 +34,7 @@ void LinkTable::handle_message(const std::string& sender, const SourceLinks& mes
   std::ranges::fill(peer->links, std::nullopt);
   for (const SourceLinks::Link& link : message.links()) {
     const auto entry = source_indices_.find(link.source());
-    if (entry != source_indices_.end()) peer->links[entry->second] = {link.state(), link.since_ms()};
+    if (entry != source_indices_.end()) peer->links[entry->second] = {link.state(), link.since_ms(), link.has_values()};
   }
 }
 
@@ -45,22 +45,34 @@ std::int64_t LinkTable::update_links(std::int64_t time_ms) {
     for (Peer& peer : peers_) peer.arrival_time_ms = time_ms;
   }
   bool has_change = false;
-  for (Index source = 0; source < links_.size(); ++source) {
-    const SourceStatus& status = statuses_[source];
-    Link& link = links_[source];
-    if (link.since_ms == 0 || link.is_connected() != status.is_connected()) link.since_ms = time_ms;
-    const SourceLinks::State state = status.is_connected()    ? SourceLinks::CONNECTED
-                                     : status.is_connecting() ? SourceLinks::CONNECTING
-                                                              : SourceLinks::IDLE;
-    has_change |= std::exchange(link.state, state) != state;
-    // A broker delivers messages before it counts as connected.
-    if (!link.is_connected()) link.since_ms = std::min(std::max(link.since_ms, link.message_time_ms), time_ms);
-  }
+  for (Index source = 0; source < links_.size(); ++source) has_change |= update_link(source);
   const bool is_failure_unstated =
       time_ms / period_ms_ != send_time_ms_ / period_ms_ && !std::ranges::all_of(links_, &Link::is_connected);
   const bool is_due = has_change || Milliseconds(std::abs(time_ms - send_time_ms_)) >= kSendInterval;
   if (is_failure_unstated || (has_outstations_ && is_due)) send_links();
   return has_outstations_ ? send_time_ms_ + kSendInterval.count() : std::numeric_limits<std::int64_t>::max();
+}
+
+bool LinkTable::update_link(Index source) {
+  const SourceStatus& status = statuses_[source];
+  Link& link = links_[source];
+  if (link.since_ms == 0 || link.is_connected() != status.is_connected()) link.since_ms = time_ms_;
+  const SourceLinks::State state = status.is_connected()    ? SourceLinks::CONNECTED
+                                   : status.is_connecting() ? SourceLinks::CONNECTING
+                                                            : SourceLinks::IDLE;
+  const bool has_change = std::exchange(link.state, state) != state;
+  if (!link.has_outcome && config_.sources[source].find_outstation_options() != nullptr) {
+    link.has_outcome = link.is_connected() || status.get_interruption_count() > 0 ||
+                       std::ranges::any_of(peers_, [source](const Peer& peer) {
+                         return peer.links[source] && peer.links[source]->is_connected();
+                       });
+    // A gateway that has just started knows nothing about the outstation, so the standby must keep its copy.
+    link.since_ms = time_ms_;
+  }
+  if (link.is_connected()) return has_change;
+  // A broker delivers messages before it counts as connected.
+  link.since_ms = std::min(std::max(link.since_ms, link.message_time_ms), time_ms_);
+  return has_change;
 }
 
 void LinkTable::send_links() {
@@ -73,6 +85,7 @@ void LinkTable::send_links() {
     link.set_source(config_.sources[source].name);
     link.set_state(links_[source].state);
     link.set_since_ms(links_[source].since_ms);
+    link.set_has_values(links_[source].has_values);
   }
   for (const Peer& peer : peers_) send_message_(peer.name, envelope);
 }
@@ -91,6 +104,12 @@ bool LinkTable::may_peer_be_connected(Index source) const {
   return std::ranges::any_of(peers_, [&](const Peer& peer) {
     const std::optional<Link>& link = peer.links[source];
     return is_recent(peer) && (peer.send_time_ms == 0 || (link && link->is_connected()));
+  });
+}
+
+bool LinkTable::has_peer_values(Index source) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    return is_recent(peer) && peer.links[source] && peer.links[source]->has_values;
   });
 }
 

@@ -24,6 +24,8 @@ class LinkTable {
             const std::vector<std::string>& peers, PeerSender send_message);
 
   void record_message(Index source, std::int64_t time_ms) { links_[source].message_time_ms = time_ms; }
+  // The next update tells the peers.
+  void set_has_values(Index source, bool has_values) { links_[source].has_values = has_values; }
   void handle_message(const std::string& sender, const protocol::SourceLinks& message, std::int64_t time_ms);
   // Reads the statuses, and tells the peers. Call it at each snapshot's time, and at the returned time.
   std::int64_t update_links(std::int64_t time_ms);
@@ -33,6 +35,7 @@ class LinkTable {
   [[nodiscard]] bool is_link_permitted(Index source) const;
   // One that has said nothing yet may be.
   [[nodiscard]] bool may_peer_be_connected(Index source) const;
+  [[nodiscard]] bool has_peer_values(Index source) const;
   [[nodiscard]] std::vector<std::string> list_unconnected_peers(Index source) const;
   // Whether every gateway has stated that it can have no value of the source for this snapshot.
   [[nodiscard]] bool is_source_down(Index source, std::int64_t snapshot_id) const;
@@ -41,7 +44,10 @@ class LinkTable {
   struct Link {
     protocol::SourceLinks::State state = protocol::SourceLinks::IDLE;
     std::int64_t since_ms = 0;  // of being connected, or of not being so
+    bool has_values = false;
+    // Only this gateway's links have these.
     std::int64_t message_time_ms = 0;
+    bool has_outcome = false;  // since this gateway's start, its own attempt has ended, or a gateway has connected
 
     [[nodiscard]] bool is_connected() const { return state == protocol::SourceLinks::CONNECTED; }
   };
@@ -52,6 +58,8 @@ class LinkTable {
     std::vector<std::optional<Link>> links;  // by source index; empty for a source that its files lack
   };
 
+  // Returns whether the state has changed.
+  bool update_link(Index source);
   void send_links();
   [[nodiscard]] bool is_recent(const Peer& peer) const {
     return Milliseconds(time_ms_ - peer.arrival_time_ms) <= kPeerTimeout;

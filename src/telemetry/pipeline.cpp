@@ -90,10 +90,11 @@ class ThreadPipeline final : public Pipeline {
         std::ranges::find(options_.gateways, options_.gateway_name) - options_.gateways.begin();
     if (const auto* options = config.find_outstation_options()) {
       return outstation::make_source(
-          loop_, *options, gateway_index,
+          loop_, *options, {gateway_index, options_.gateways.size()},
           {options_.timing.period, config.tolerance, config.time_source == TimeSource::kArrival}, status,
           {{std::bind_front(&Collector::handle_messages, &*collector_, source),
-            std::bind_front(&Collector::handle_progress, &*collector_, source)},
+            std::bind_front(&Collector::handle_progress, &*collector_, source),
+            std::bind_front(&Collector::record_device_time, &*collector_, source)},
            [this] { collector_->update_links(get_time_ms()); },
            [this] { return get_time_ms(); }});
     }

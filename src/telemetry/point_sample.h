@@ -38,6 +38,7 @@ struct Delivery {
   // followed them by more than the tolerance.
   std::optional<TimeRange> uncertain_snapshot_ids;
   std::int64_t sent_after_ms = 0;  // 0 if unknown. Unlike the source's progress, it advances within a backlog
+  bool has_deadband = false;       // as in Message
 
   [[nodiscard]] TimeRange get_time_range(const PointSample& sample) const {
     return sample.time_ms ? TimeRange{*sample.time_ms, *sample.time_ms} : occurrence.value_or(arrival);

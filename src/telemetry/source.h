@@ -63,6 +63,7 @@ struct Message {
   std::optional<Milliseconds> max_age;  // when it was read, including that latency
   Milliseconds round_trip{};            // of an outstation's link
   bool has_fast_clock = false;          // that outstation's time tags have been ahead
+  bool has_deadband = false;            // it is polled, and a working sensor may repeat it
   bool is_unsynchronized = false;       // the device states that its clock may be wrong
   bool is_audited = false;              // it was not delivered live; see mqtt/retained_audit.h
   bool repeats_payload = false;         // it is audited, and equals a recent message

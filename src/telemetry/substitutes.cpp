@@ -56,6 +56,7 @@ void Substitutes::record_live_sample(const PointSample& sample, const Delivery& 
   HoldRecord record{sample.get_number(), time.latest_ms, time.earliest_ms, delivery.measured_snapshot_id,
                     delivery.oldest_snapshot_id};
   if (model_.is_outstation_point(sample.point)) record.earliest_time_ms = time.earliest_ms;
+  record.has_deadband = delivery.has_deadband;
   const bool follows_untimed_value = state.device_time_ms == 0 && !state.records.empty() && state.records.back().value;
   if (record.value && sample.time_ms &&
       *sample.time_ms < (follows_untimed_value ? state.records.back().confirmation_time_ms : state.device_time_ms)) {
@@ -263,7 +264,12 @@ std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std
   const HoldRecord& record = *found;
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;
   if (!record.value || age_ms > point.hold->age_limit.count()) return std::nullopt;
-  if (record.measured_snapshot_id == snapshot_id) return LabelledValue{{*record.value}, point.sigma};
+  if (record.measured_snapshot_id == snapshot_id) {
+    return LabelledValue{{*record.value},
+                         point.sigma,
+                         grid::Origin::kMeasured,
+                         record.has_deadband && point.hold->is_reported_on_change};
+  }
   // Rounded up to whole periods, so that gateways that stamped a message at slightly different times agree.
   const auto period_ms = static_cast<double>(period_ms_);
   const double rounded_age_ms = std::max(1.0, std::ceil(age_ms / period_ms)) * period_ms;

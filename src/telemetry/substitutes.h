@@ -21,6 +21,7 @@ struct LabelledValue {
   PointValue value;
   double sigma = 0;
   grid::Origin origin = grid::Origin::kMeasured;
+  bool has_deadband = false;  // it is measured, and a working sensor may repeat it
 };
 
 struct HoldRecord {
@@ -33,6 +34,7 @@ struct HoldRecord {
   std::int64_t measured_snapshot_id = 0;   // as in Delivery
   std::int64_t oldest_snapshot_id = 0;     // likewise
   std::int64_t earliest_time_ms = kNever;  // from which it may have applied
+  bool has_deadband = false;               // as in Delivery
 };
 
 struct HoldRegister {

@@ -186,6 +186,10 @@ class TelemetryRole final : public Telemetry {
     if (!model) return {std::move(binding)};
     const auto submit_frame = [this, model_version = binding.model_version](
                                   std::int64_t snapshot_id, const std::string& stream, std::string& body) {
+      if (!ingest_.admit_own_frame()) {
+        status_.increment_counter("late_frames");
+        return;
+      }
       ingest_.submit_frame(snapshot_id, stream, std::move(body), model_version,
                            std::bind_front(&TelemetryRole::count_frame, this));
     };
@@ -193,7 +197,8 @@ class TelemetryRole final : public Telemetry {
       post(frame.snapshot_id, frame.stream, grid::encode_binary_frame(frame.updates));
     };
     const auto declare_failure = [this](std::int64_t snapshot_id, const std::string& stream) {
-      if (ingest_.declare_stream_failed(snapshot_id, stream).status == protocol::IngestStatus::kAccepted) {
+      if (ingest_.admit_own_frame() &&
+          ingest_.declare_stream_failed(snapshot_id, stream).status == protocol::IngestStatus::kAccepted) {
         status_.increment_counter("failed_streams");
       }
     };
@@ -208,7 +213,8 @@ class TelemetryRole final : public Telemetry {
          .on_switch_reports = bind_to_main_thread(std::bind_front(send_switch_reports, std::ref(reader_))),
          .send_to_peer = bind_to_main_thread(std::bind_front(&protocol::Environment::send_message, &environment_)),
          .on_stream_failure = bind_to_main_thread(declare_failure),
-         .on_switch_doubts = bind_to_main_thread(std::bind_front(send_switch_doubts, std::ref(reader_)))}};
+         .on_switch_doubts = bind_to_main_thread(std::bind_front(send_switch_doubts, std::ref(reader_))),
+         .on_device_time = bind_to_main_thread(std::bind_front(&protocol::Ingest::record_source_time, &ingest_))}};
     const std::shared_ptr<Pipeline> pipeline =
         options_.make_pipeline ? options_.make_pipeline(std::move(options)) : make_pipeline(std::move(options));
     pipeline->post_task([](Collector& collector, std::int64_t) { collector.await_log(); });

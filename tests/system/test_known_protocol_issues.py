@@ -49,6 +49,11 @@ def run_simulator(gridse_binary, *options):
     assert process.returncode == 0, process.stdout
 
 
+@pytest.mark.parametrize("seed", [8317, 10215])
+def test_repeated_activation_after_a_switching_storm_is_acknowledged(gridse_binary, seed):
+    run_simulator(gridse_binary, f"--seed={seed}")
+
+
 @pytest.mark.parametrize("seed", [78039957, 81006219])
 def test_status_shows_no_outdated_state_as_known(gridse_binary, seed):
     run_simulator(gridse_binary, "--telemetry", f"--seed={seed}")

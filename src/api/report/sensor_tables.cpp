@@ -118,7 +118,8 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
         if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
           const std::string_view quantity = get_quantity_names(sensor.kind, reading)[component];
           add_reading_row(zone, index, rows,
-                          InputValue{quantity, reading.value[component], reading.variance[component], reading.origin});
+                          InputValue{quantity, reading.value[component], reading.variance[component],
+                                     reading.get_origin(component)});
         }
       }
     }

@@ -23,6 +23,9 @@ constexpr grid::Reading kEmptyReading;
 class Form {
  public:
   static constexpr int kWidth = (2 * kNotationWidth) + (2 * kEnumeratorWidth) + 1;
+  // With this in place of the origin, the form continues with that of the reading and those of its two values.
+  static constexpr grid::Origin kMixedOrigin{3};
+  static constexpr int kMixedOriginCount = 3;
 
   explicit Form(std::uint64_t bits) : bits_(bits) {}
   // `has_equal_variances`: the prediction of variance[1] is variance[0] instead of infinity. The bits of `qualifier`
@@ -35,6 +38,20 @@ class Form {
 
   bool operator==(const Form&) const = default;
 
+  void add_mixed_origins(const grid::Reading& reading) {
+    bits_ |= static_cast<std::uint64_t>(kMixedOrigin) << kOriginShift;
+    for (int shift = kWidth;
+         const grid::Origin origin : {reading.origin, reading.get_origin(0), reading.get_origin(1)}) {
+      bits_ |= static_cast<std::uint64_t>(origin) << std::exchange(shift, shift + kEnumeratorWidth);
+    }
+  }
+
+  [[nodiscard]] grid::Origin get_mixed_origin(int index) const {
+    return grid::Origin{get_field(kWidth + (index * kEnumeratorWidth), kEnumeratorWidth)};
+  }
+  [[nodiscard]] int get_width() const {
+    return kWidth + (get_origin() == kMixedOrigin ? kMixedOriginCount * kEnumeratorWidth : 0);
+  }
   [[nodiscard]] std::uint64_t get_bits() const { return bits_; }
   [[nodiscard]] std::uint8_t get_notation(std::size_t part) const {
     return get_field(part * kNotationWidth, kNotationWidth);
@@ -128,9 +145,14 @@ bool write_flag(bool is_set, BitWriter& writer) {
 bool read_flag(BitReader& reader) { return reader.read_bits(1) != 0; }
 
 Form read_form(BitReader& reader) {
-  const Form form(reader.read_bits(Form::kWidth));
+  Form form(reader.read_bits(Form::kWidth));
   check_stored_index("notation", std::max(form.get_notation(0), form.get_notation(1)), kAbsent + 1);
-  check_stored_index("origin", static_cast<std::size_t>(form.get_origin()), grid::kOriginNames.size());
+  if (form.get_origin() == Form::kMixedOrigin) {
+    form = Form(form.get_bits() | (std::uint64_t{reader.read_bits(form.get_width() - Form::kWidth)} << Form::kWidth));
+    for (int index = 0; index < Form::kMixedOriginCount; ++index) {
+      check_stored_index("origin", static_cast<std::size_t>(form.get_mixed_origin(index)), grid::kOriginNames.size());
+    }
+  }
   return form;
 }
 
@@ -140,16 +162,17 @@ void write_reading(Index index, const grid::Reading& reading, const ReadingModel
   const std::array<double, 2>& values = reading.value;
   const std::array<double, 2>& variances = reading.variance;
   std::array<std::int64_t, 2> integers{};
-  const Form form(find_notation(values[0], get_base(model, 0), state.form.get_notation(0), integers[0]),
-                  find_notation(values[1], get_base(model, 1), state.form.get_notation(1), integers[1]), reading.origin,
-                  reading.qualifier, have_equal_bits(variances[0], variances[1]));
+  Form form(find_notation(values[0], get_base(model, 0), state.form.get_notation(0), integers[0]),
+            find_notation(values[1], get_base(model, 1), state.form.get_notation(1), integers[1]), reading.origin,
+            reading.qualifier, have_equal_bits(variances[0], variances[1]));
+  if (reading.has_mixed_origins()) form.add_mixed_origins(reading);
   const std::int64_t skipped_count = index - std::exchange(slice.next_index, std::int64_t{index} + 1);
   const bool has_form = std::exchange(state.form, form) != form;
   const std::array has_variances = {!have_equal_bits(std::exchange(state.variance, variances[0]), variances[0]),
                                     !have_equal_bits(form.predict_second_variance(variances[0]), variances[1])};
   if (write_flag(skipped_count != 0 || has_form || has_variances[0] || has_variances[1], writer)) {
     writer.write_integer(skipped_count, slice.index_context);
-    if (write_flag(has_form, writer)) writer.write_bits(form.get_bits(), Form::kWidth);
+    if (write_flag(has_form, writer)) writer.write_bits(form.get_bits(), form.get_width());
     if (write_flag(has_variances[0], writer)) writer.write_double(variances[0]);
     if (write_flag(has_variances[1], writer)) writer.write_double(variances[1]);
   }
@@ -169,6 +192,10 @@ void read_reading(bool has_exception, const ReadingModel& model, ClassState& sta
   if (has_exception && read_flag(reader)) state.form = read_form(reader);
   if (has_exception && read_flag(reader)) state.variance = reader.read_double();
   reading.origin = state.form.get_origin();
+  if (reading.origin == Form::kMixedOrigin) {
+    reading.origin = state.form.get_mixed_origin(0);
+    reading.set_origins(state.form.get_mixed_origin(1), state.form.get_mixed_origin(2));
+  }
   reading.qualifier = state.form.get_qualifier();
   reading.variance = {state.variance, has_exception && read_flag(reader)
                                           ? reader.read_double()

@@ -9,16 +9,19 @@ Digest compute_frame_digest(const grid::FrameCatalog& catalog, std::span<const g
   ReadingPacker packer(frame.size());
   constexpr std::size_t kScoreByteCount = 3;
   std::size_t score = 0;
-  std::string phases;
+  std::string details;  // what the packed readings lack
   for (const auto& [sensor, reading] : frame) {
-    const std::size_t value_count = (reading.is_usable(0) ? 1 : 0) + (reading.is_usable(1) ? 1 : 0);
-    score += value_count * (grid::kOriginNames.size() - static_cast<std::size_t>(reading.origin));
+    for (const std::size_t part : {0, 1}) {
+      const auto origin = static_cast<std::size_t>(reading.get_origin(part));
+      score += reading.is_usable(part) ? grid::kOriginNames.size() - origin : 0;
+      if (reading.has_mixed_origins()) details += fmt::format("{} {};", catalog.get_reading_member(sensor).id, origin);
+    }
     const grid::FrameCatalog::Member& member = catalog.get_reading_member(sensor);
     packer.append_reading(member.id, reading, member.default_variances[0]);
-    if (catalog.is_three_phase()) phases.push_back(static_cast<char>(sensor % grid::kPhaseCount));
+    if (catalog.is_three_phase()) details.push_back(static_cast<char>(sensor % grid::kPhaseCount));
   }
   Digest digest = compute_digest(packer.get_bytes());
-  if (!phases.empty()) digest = compute_digest(digest + phases);
+  if (!details.empty()) digest = compute_digest(digest + details);
   for (std::size_t index = 0; index < kScoreByteCount; ++index) {
     digest[kScoreByteCount - 1 - index] = static_cast<char>(~score >> (8 * index));
   }

@@ -27,6 +27,7 @@ constexpr std::uint8_t kUnsolicitedFunction = 130;
 constexpr std::uint16_t kEventsAvailable = 0x000E;
 constexpr std::uint16_t kRestart = 0x0080;
 constexpr std::uint16_t kUnknownFunction = 0x0100;
+constexpr std::uint16_t kUnknownObjectOrParameter = 0x0600;
 constexpr std::uint16_t kEventBufferOverflow = 0x0800;
 
 enum class Request : std::uint8_t { kEnableUnsolicited, kReadEvents, kReadAll, kClearRestart };
@@ -58,7 +59,9 @@ class Session final : public outstation::Session {
   }
 
   [[nodiscard]] bool can_probe_overtake_events() const override { return false; }
-  [[nodiscard]] bool has_overflow() const override { return (indications_ & kEventBufferOverflow) != 0; }
+  [[nodiscard]] bool is_losing_events() const override {
+    return refuses_events_ || (indications_ & kEventBufferOverflow) != 0;
+  }
 
   [[nodiscard]] std::string describe_start() const override {
     return fmt::format("the connection request, or a request from master_address {} to outstation_address {}",
@@ -128,6 +131,12 @@ class Session final : public outstation::Session {
     const bool is_read = request == Request::kReadEvents || request == Request::kReadAll;
     if (is_read && (indications & kUnknownFunction) != 0) throw InputError("the outstation refuses to be read");
     if (is_read) unsolicited_confirmation_.clear();
+    const bool is_refused = is_read && (indications & kUnknownObjectOrParameter) != 0;
+    if (request == Request::kReadEvents) refuses_events_ = is_refused;
+    if (is_refused) {
+      listener_.handle_refusal(fmt::format("a read of the classes {} to 3 was refused with IIN2 {:#04x}",
+                                           request == Request::kReadAll ? 0 : 1, indications >> 8));
+    }
     requests_.pop_front();
     if (std::exchange(needs_restart_requests_, false)) {
       requests_.insert(requests_.end(), {Request::kClearRestart, Request::kEnableUnsolicited});
@@ -145,6 +154,7 @@ class Session final : public outstation::Session {
   bool is_response_open_ = false;
   bool has_started_ = false;
   bool needs_restart_requests_ = false;  // they wait for a complete response, so that its confirmation comes first
+  bool refuses_events_ = false;          // in the response to the last probe
   std::uint16_t indications_ = 0;
   std::string last_unsolicited_;
   std::string unsolicited_confirmation_;  // until a read has been answered, or it has been repeated

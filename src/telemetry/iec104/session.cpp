@@ -118,9 +118,9 @@ class Session final : public outstation::Session {
     if (asdu.common_address != address && address != kGlobalAddress) return;
     listener_.handle_response_part();
     if (asdu.is_negative || asdu.cause >= kFirstRefusal) {
-      status_.record_error("refused_polls",
-                           fmt::format("the interrogation of common address {} was refused with cause {}{}", address,
-                                       asdu.cause, address == kGlobalAddress ? "; map a point of each station" : ""));
+      listener_.handle_refusal(fmt::format("the interrogation of common address {} was refused with cause {}{}",
+                                           address, asdu.cause,
+                                           address == kGlobalAddress ? "; map a point of each station" : ""));
     } else if (asdu.cause != kActivationTermination) {
       return;
     }

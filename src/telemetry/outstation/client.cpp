@@ -12,11 +12,11 @@ constexpr Milliseconds kStaggerDelay{250};
 
 class Client final : public Source {
  public:
-  Client(net::EventLoop& loop, ClientOptions options, std::size_t gateway_index, MasterTiming timing,
+  Client(net::EventLoop& loop, ClientOptions options, GatewayPosition gateway, MasterTiming timing,
          SourceStatus& status, ClientHandlers handlers)
       : loop_(loop),
         options_(std::move(options)),
-        gateway_index_(gateway_index),
+        gateway_(gateway),
         timing_(timing),
         status_(status),
         handlers_(std::move(handlers)),
@@ -29,7 +29,8 @@ class Client final : public Source {
 
   // Both may be called from a handler of the master, so they act later.
   void set_link_permitted(bool is_permitted) override {
-    is_permitted_ = is_permitted;
+    // A peer has begun an attempt.
+    if (std::exchange(is_permitted_, is_permitted) && !is_permitted && yield_count_ > 0) --yield_count_;
     connection_ ? schedule_tick(Milliseconds(0)) : schedule_connect();
   }
 
@@ -44,7 +45,8 @@ class Client final : public Source {
 
   void schedule_connect() {
     timer_.cancel();
-    const Milliseconds stagger = kStaggerDelay * (options_.has_concurrent_masters ? 0 : gateway_index_);
+    const std::size_t position = yield_count_ > 0 ? gateway_.count : gateway_.index;
+    const Milliseconds stagger = kStaggerDelay * (options_.has_concurrent_masters ? 0 : position);
     if (is_permitted_)
       timer_.start(std::max<net::Duration>(retry_time_ - Clock::now(), stagger), [this] { connect(); });
   }
@@ -53,10 +55,12 @@ class Client final : public Source {
     const auto on_data = [this](std::string_view data) { run_master(data); };
     connection_ = std::make_shared<net::CallbackConnection>(
         loop_, net::CallbackConnection::Callbacks{on_data, std::bind_front(&Client::disconnect, this)});
-    connection_->connect(options_.addresses[gateway_index_ % options_.addresses.size()], tls_context_,
+    connection_->connect(options_.addresses[gateway_.index % options_.addresses.size()], tls_context_,
                          options_.timeout);
+    // IEC 62351-3 has an outstation renew the keys of TLS 1.2 at intervals.
+    connection_->allow_tls_renegotiation();
     master_.emplace(
-        options_, gateway_index_, timing_, status_, handlers_.master,
+        options_, gateway_.index, timing_, status_, handlers_.master,
         [this](std::string bytes) { connection_->write({net::share_bytes(std::move(bytes))}); },
         handlers_.get_time_ms());
     status_.mark_connecting();
@@ -66,6 +70,7 @@ class Client final : public Source {
 
   void disconnect(const std::string& reason) {
     retry_time_ = Clock::now() + backoff_.take_delay(status_.is_delivering());
+    yield_count_ = status_.is_delivering() || !is_permitted_ ? 0 : gateway_.count - 1;
     status_.mark_disconnected(reason);
     std::exchange(connection_, nullptr)->close();
     master_.reset();
@@ -97,7 +102,7 @@ class Client final : public Source {
 
   net::EventLoop& loop_;
   ClientOptions options_;
-  std::size_t gateway_index_;
+  GatewayPosition gateway_;
   MasterTiming timing_;
   SourceStatus& status_;
   ClientHandlers handlers_;
@@ -106,6 +111,8 @@ class Client final : public Source {
   net::Timer timer_;  // the next tick or the next connection attempt
   bool is_tick_due_ = false;
   bool is_permitted_ = false;
+  // After a timeout or a failed attempt, this gateway has the longest stagger until each peer has tried its own path.
+  std::size_t yield_count_ = 0;
   ReconnectBackoff backoff_;
   Clock::time_point retry_time_;
   std::shared_ptr<net::CallbackConnection> connection_;
@@ -114,9 +121,9 @@ class Client final : public Source {
 
 }  // namespace
 
-std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, std::size_t gateway_index,
+std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, GatewayPosition gateway,
                                     MasterTiming timing, SourceStatus& status, ClientHandlers handlers) {
-  return std::make_unique<Client>(loop, options, gateway_index, timing, status, std::move(handlers));
+  return std::make_unique<Client>(loop, options, gateway, timing, status, std::move(handlers));
 }
 
 }  // namespace gridse::telemetry::outstation

@@ -13,8 +13,14 @@ struct ClientHandlers {
   std::function<std::int64_t()> get_time_ms;
 };
 
+// Among the gateways that connect to the sources.
+struct GatewayPosition {
+  std::size_t index = 0;
+  std::size_t count = 1;
+};
+
 // It connects once its link is permitted. `status` must outlive it. Throws InputError if a TLS file is invalid.
-std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, std::size_t gateway_index,
+std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, GatewayPosition gateway,
                                     MasterTiming timing, SourceStatus& status, ClientHandlers handlers);
 
 }  // namespace gridse::telemetry::outstation

@@ -155,9 +155,11 @@ void Master::handle_value(Value value) {
   const bool has_tag = value.time_tag_ms && !value.is_polled && !timing_.ignores_time_tags;
   const std::optional<std::int64_t> tag_ms =
       has_tag ? options_.time_zone.find_unix_time_ms(*value.time_tag_ms, time_ms_) : std::optional<std::int64_t>();
+  if (tag_ms && handlers_.on_time_tag) handlers_.on_time_tag(*tag_ms, time_ms_);
   if (value.is_polled) queue_->record_polled_value(time_ms_);
+  const bool may_be_copy = is_state && !value.is_polled && state_ >= State::kFirstPoll && record_state_event(value);
   const bool is_usable = value.is_polled || (queue_->record_event(is_state, tag_ms, last_poll_time_ms_, time_ms_) &&
-                                             !session_->has_overflow());
+                                             !session_->is_losing_events() && !may_be_copy);
   if (state_ < State::kFirstPoll || !is_usable) {
     status_.increment_counter("discarded_values");
     if (state_ < State::kFirstPoll) return;
@@ -178,11 +180,30 @@ void Master::handle_value(Value value) {
     // The topology log takes a state once it is known to have outlasted the previous report.
     if (is_state) required_progress_ms_ = time_ms_ + protocol::kClockToleranceMs + 1;
   }
+  point.number = value.number;
+  gap_count_ += has_missed_events_ || (poll_ && poll_->replaces_events) ? 1 : 0;
+  point.deadband.record_value(value.number, value.is_polled, gap_count_);
   // A value that stands for events has their bounds, and so is not measured.
   const bool is_event = !value.is_polled || (state_ == State::kFollowing && poll_ && poll_->replaces_events);
   add_message(std::move(value.address), value.kind, value.number,
               is_event ? progress_time_ms_ + 1 : last_poll_time_ms_);
   messages_.back().time_ms = tag_ms;
+  messages_.back().has_deadband = value.is_polled && point.deadband.has_deadband();
+}
+
+// With IEC 104's double transmission, each change is sent without a tag at once, and with one at a lower priority.
+bool Master::record_state_event(const Value& value) {
+  const auto entry = points_.find(value.address);
+  if (entry == points_.end()) return false;
+  PointState& point = entry->second;
+  const bool is_change = value.number != point.number;
+  if (!value.time_tag_ms) {
+    point.untagged_change_count += is_change ? 1 : 0;
+    return false;
+  }
+  if (point.untagged_change_count == 0) return false;
+  --point.untagged_change_count;
+  return is_change;
 }
 
 void Master::add_message(std::string address, SampleKind kind, std::optional<double> number,
@@ -195,8 +216,8 @@ void Master::add_message(std::string address, SampleKind kind, std::optional<dou
   message.has_fast_clock = queue_->has_fast_clock(time_ms_);
 }
 
-void Master::withdraw_omitted_points() {
-  bool needs_retry = false;
+void Master::withdraw_omitted_points(bool is_poll_refused) {
+  bool needs_retry = is_poll_refused;
   for (auto& [address, point] : points_) {
     if (std::max(point.polled_count, point.event_count) == poll_count_ ||
         (point.polled_count == 0 && Milliseconds(time_ms_ - point.event_time_ms) <= kMaxUnpolledAge)) {
@@ -234,13 +255,13 @@ void Master::handle_probe_answer(bool has_backlog) {
   const std::optional<std::int64_t> complete_time_ms = queue_->record_answer(
       {probe_time_ms, std::exchange(last_probe_time_ms_, probe_time_ms), has_backlog, overlaps_poll}, time_ms_);
   last_answer_time_ms_ = time_ms_;
-  if (session_->has_overflow()) has_missed_events_ = true;
+  if (session_->is_losing_events()) has_missed_events_ = true;
   if (complete_time_ms && !has_missed_events_ && !(poll_ && poll_->replaces_events)) {
     progress_time_ms_ = std::max(progress_time_ms_, *complete_time_ms);
   }
   // A poll from before a gap must end first.
   if (state_ == State::kDraining && !poll_ &&
-      (complete_time_ms >= state_time_ms_ || session_->has_overflow() ||
+      (complete_time_ms >= state_time_ms_ || session_->is_losing_events() ||
        Milliseconds(time_ms_ - state_time_ms_) >= QueueMonitor::kMaxEventDelay)) {
     set_state(State::kFirstPoll);
     // The events before it have been discarded.
@@ -249,11 +270,16 @@ void Master::handle_probe_answer(bool has_backlog) {
   if (state_ == State::kFollowing) report_progress();
 }
 
+void Master::handle_refusal(std::string_view reason) {
+  status_.record_error("refused_polls", reason);
+  if (poll_) poll_->is_refused = true;
+}
+
 void Master::handle_poll_end() {
   const Request poll = *std::exchange(poll_, std::nullopt);
   last_poll_end_time_ms_ = time_ms_;
   if (state_ < State::kFirstPoll) return;
-  withdraw_omitted_points();
+  withdraw_omitted_points(poll.is_refused);
   if (state_ == State::kFirstPoll) {
     set_state(State::kFollowing);
     // The probes continue until a silence can have proved the queue current.

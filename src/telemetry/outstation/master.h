@@ -12,6 +12,7 @@
 #include <memory>
 #include <span>
 
+#include "telemetry/outstation/deadband_detector.h"
 #include "telemetry/outstation/options.h"
 #include "telemetry/outstation/queue_monitor.h"
 #include "telemetry/outstation/session.h"
@@ -28,6 +29,8 @@ struct MasterTiming {
 struct MasterHandlers {
   std::function<void(std::span<const Message>, std::int64_t time_ms)> on_messages;
   std::function<void(std::int64_t progress_time_ms, std::int64_t time_ms)> on_progress;
+  // Optional. It also gets the tags of the discarded events.
+  std::function<void(std::int64_t tag_ms, std::int64_t time_ms)> on_time_tag;
 };
 
 class Master final : private SessionListener {
@@ -48,7 +51,9 @@ class Master final : private SessionListener {
   struct Request {
     std::int64_t send_time_ms = 0;
     std::int64_t activity_time_ms = 0;  // of its response's last part, or else send_time_ms
-    bool replaces_events = false;       // of a poll
+    // Of a poll.
+    bool replaces_events = false;
+    bool is_refused = false;
   };
   struct PointState {
     SampleKind kind = SampleKind::kScalar;
@@ -57,6 +62,10 @@ class Master final : private SessionListener {
     std::uint64_t event_count = 0;
     std::int64_t event_time_ms = 0;
     bool is_withdrawn = false;
+    DeadbandDetector deadband;
+    // Of a state: its last value, and its changes without a tag that no event with one has followed.
+    std::optional<double> number;
+    std::uint64_t untagged_change_count = 0;
   };
 
   void send_bytes(std::string bytes) override { send_bytes_(std::move(bytes)); }
@@ -64,13 +73,16 @@ class Master final : private SessionListener {
   void handle_value(Value value) override;
   void handle_response_part() override;
   void handle_probe_answer(bool has_backlog) override;
+  void handle_refusal(std::string_view reason) override;
   void handle_poll_end() override;
   void handle_gap(std::string_view reason) override;
 
   void set_state(State state);
   void send_poll();
   void add_message(std::string address, SampleKind kind, std::optional<double> number, std::int64_t earliest_time_ms);
-  void withdraw_omitted_points();
+  // Returns whether the event may be the late, tagged copy of a state that has changed again since.
+  bool record_state_event(const Value& value);
+  void withdraw_omitted_points(bool is_poll_refused);
   void deliver_messages();
   void report_progress();
   // Returns the time of the next check.
@@ -103,6 +115,7 @@ class Master final : private SessionListener {
   std::int64_t last_poll_end_time_ms_ = 0;
   std::uint64_t poll_count_ = 0;
   bool has_missed_events_ = false;  // since the last poll was sent
+  std::uint64_t gap_count_ = 0;     // as in DeadbandDetector
   // Of the poll that requests the omitted points again; 0 without any.
   Milliseconds retry_delay_{};
   boost::unordered_flat_map<std::string, PointState> points_;  // by address

@@ -27,6 +27,8 @@ class SessionListener {
   virtual void handle_response_part() = 0;
   // With `has_backlog`, the outstation may have further events from before the probe.
   virtual void handle_probe_answer(bool has_backlog) = 0;
+  // The outstation has refused all or a part of a poll or a probe, whose end still follows.
+  virtual void handle_refusal(std::string_view reason) = 0;
   virtual void handle_poll_end() = 0;
   // Events may have been lost.
   virtual void handle_gap(std::string_view reason) = 0;
@@ -46,8 +48,8 @@ class Session {
   virtual void repeat_confirmation() {}
   // If so, an answer without a backlog covers only the events up to the previous probe.
   [[nodiscard]] virtual bool can_probe_overtake_events() const = 0;
-  // Whether the outstation's last response states that it is losing events.
-  [[nodiscard]] virtual bool has_overflow() const { return false; }
+  // Whether the outstation's last response states that it is losing events, or refuses to send them.
+  [[nodiscard]] virtual bool is_losing_events() const { return false; }
   // Names the likely cause of a silence at the start.
   [[nodiscard]] virtual std::string describe_start() const = 0;
 };

@@ -4,7 +4,7 @@
 
 namespace gridse::telemetry::outstation {
 
-Tracker::Tracker(const TelemetryModel& model, std::vector<SourceStatus>& statuses, const LinkTable& links,
+Tracker::Tracker(const TelemetryModel& model, std::vector<SourceStatus>& statuses, LinkTable& links,
                  Substitutes& substitutes, FrameAssembler& assembler, HoldReplicator& replicator, Timing timing,
                  Handlers handlers)
     : model_(model),
@@ -55,6 +55,7 @@ bool Tracker::handle_copy(const protocol::HeldValuesMessage& message, std::int64
   }
   replicator_.replace_points(message.reply());
   entry->second.link_time_ms = time_ms;
+  entry->second.has_values = true;
   entry->second.peer_progress_time_ms =
       std::max(entry->second.peer_progress_time_ms, message.reply().progress_time_ms());
   // Without a link of its own, this gateway's frames could only compete with the better informed ones.
@@ -79,6 +80,9 @@ void Tracker::update_links(bool is_cut_off, std::int64_t time_ms) {
     if (std::exchange(state.was_delivering, status.is_delivering()) && !status.is_delivering())
       state.is_copy_due = true;
     drop_values_of_lost_link(source, state, time_ms);
+    state.has_values = state.link_time_ms && (state.has_values || status.is_delivering());
+    links_.set_has_values(source, state.has_values);
+    assembler_.set_left_to_peer(source, !state.has_values && links_.has_peer_values(source));
   }
 }
 

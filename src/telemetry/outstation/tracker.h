@@ -20,9 +20,8 @@ class Tracker {
   };
 
   // The references must outlive this object.
-  Tracker(const TelemetryModel& model, std::vector<SourceStatus>& statuses, const LinkTable& links,
-          Substitutes& substitutes, FrameAssembler& assembler, HoldReplicator& replicator, Timing timing,
-          Handlers handlers);
+  Tracker(const TelemetryModel& model, std::vector<SourceStatus>& statuses, LinkTable& links, Substitutes& substitutes,
+          FrameAssembler& assembler, HoldReplicator& replicator, Timing timing, Handlers handlers);
 
   // Both return whether a frame may have become due.
   bool handle_progress(Index source, std::int64_t progress_time_ms, std::int64_t time_ms);
@@ -47,6 +46,7 @@ class Tracker {
     bool was_connecting = false;  // or connected
     // When this gateway was last connected, or got a copy. 0 at the start, when it has the previous point map's values.
     std::optional<std::int64_t> link_time_ms = 0;  // empty once the values have been dropped
+    bool has_values = false;                       // from a poll or a copy
     std::int64_t confirmed_snapshot_id = 0;
     std::int64_t peer_progress_time_ms = 0;
     bool is_copy_due = false;
@@ -57,7 +57,7 @@ class Tracker {
 
   const TelemetryModel& model_;
   std::vector<SourceStatus>& statuses_;
-  const LinkTable& links_;
+  LinkTable& links_;
   Substitutes& substitutes_;
   FrameAssembler& assembler_;
   HoldReplicator& replicator_;

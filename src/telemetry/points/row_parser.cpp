@@ -151,6 +151,7 @@ Point RowParser::parse_row(const CsvRow& row) {
   point.scale = read_positive_number("ratio").value_or(1);
   point.is_inverted = read_inversion();
   point.encoding = read_encoding(point);
+  point.is_only_polled = !get_text("on_change").empty() && !read_flag("on_change");
   if (point.is_measurement() && grid::is_sensor(point.component) && has_quantity(point.component, point.kind)) {
     read_measurement(unit, point);
     return point;
@@ -364,7 +365,6 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
     point.has_network_sigma = get_text("accuracy").empty();
   }
   point.hold = read_hold_rule(point, unit_factor);
-  point.is_only_polled = !get_text("on_change").empty() && !read_flag("on_change");
   point.pseudo = read_pseudo_rule(point, unit_factor);
 }
 

@@ -41,6 +41,7 @@ class OutstationSite(TelemetrySite):
         self.transformer = self.add_transformer(self.nodes[1], self.add_node(400), 4e5)
         self.outstation = self.exit_stack.enter_context(contextlib.closing(Outstation(settings, VALUES)))
         self.link = self.exit_stack.enter_context(contextlib.closing(Link(settings.port)))
+        self.second_link = None  # replaces `link` for gateway-1
         targets = [
             (self.voltage_sensor, "V"),
             *((meter, unit) for meter in self.meters for unit in ("kW", "kvar")),
@@ -61,6 +62,9 @@ class OutstationSite(TelemetrySite):
     def write_files(self, rows, *settings):
         (self.directory / "points.csv").write_text("\n".join(["address,sensor,unit", *rows]))
         source = self.outstation.format_source("meters", self.link.port)
+        if self.second_link:
+            addresses = [f"127.0.0.1:{link.port}" for link in (self.link, self.second_link)]
+            source = source.replace(json.dumps(addresses[0]), json.dumps(addresses))
         config_file = self.directory / "telemetry.toml"
         config_file.write_text("\n".join(['format_version = 1\npoints = "points.csv"', source, *settings]))
         return config_file
@@ -212,6 +216,23 @@ def test_other_gateway_takes_over_without_a_missing_value(site, fault):
     site.wait_for_master()
     snapshot_id = site.send_before_snapshot([POWER._replace(number=340)], 500)
     assert site.read_power(snapshot_id) == (340, "held")
+
+
+@pytest.mark.parametrize("protocol", ["iec104"])
+def test_standby_connects_after_the_first_timeout_of_a_cut_path(site):
+    site.second_link = site.exit_stack.enter_context(contextlib.closing(Link(site.outstation.settings.port)))
+    site.second_link.is_up = False
+    site.start_gateways("timeout_ms = 2000")
+    assert site.wait_for_master() == 0
+    site.second_link.is_up = True
+
+    def count_failures():
+        return site.read_source(0)["counters"].get("connection_failures", 0)
+
+    failure_count = count_failures()
+    site.link.is_passing.clear()
+    wait_until(lambda: site.read_source(1)["connected"], "the standby has connected")
+    assert count_failures() == failure_count + 1
 
 
 @pytest.mark.parametrize("protocol", ["iec104"])  # yadnp3 accepts one master.

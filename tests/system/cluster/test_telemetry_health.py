@@ -108,7 +108,6 @@ def test_every_retained_topic_arrives_over_a_slow_link(run_gridse, broker, tmp_p
     assert process.returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K220: a sensor has the least trusted label of its rows")
 def test_pseudo_reactive_power_does_not_relabel_the_measured_active_power(telemetry_site, broker):
     site = telemetry_site
     meter = site.meters[0]

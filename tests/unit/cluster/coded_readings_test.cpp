@@ -39,6 +39,23 @@ TEST(CodedReadingsTest, PreservesEveryBit) {
   EXPECT_TRUE(std::ranges::equal(readings, expected, {}, get_bits, get_bits));
 }
 
+TEST(CodedReadingsTest, PreservesTheOriginOfEachValue) {
+  std::vector<grid::Reading> expected(27, {{1, 2}, {3, 4}});
+  const std::vector<ReadingModel> models(expected.size(), {1, kBasePower, grid::SensorKind::kAppliancePower});
+  std::vector<IndexedReading> entries;
+  for (Index index = 0; index < expected.size(); ++index) {
+    expected[index].origin = grid::Origin(index / 9);
+    expected[index].set_origins(grid::Origin(index / 3 % 3), grid::Origin(index % 3));
+    entries.push_back({index, &expected[index], &models[index]});
+  }
+  std::vector<grid::Reading> readings(expected.size());
+  decode_readings(encode_readings(entries), entries.size(), models, readings);
+  const auto get_origins = [](const grid::Reading& reading) {
+    return std::tuple(get_bits(reading), reading.get_origin(0), reading.get_origin(1));
+  };
+  EXPECT_TRUE(std::ranges::equal(readings, expected, {}, get_origins, get_origins));
+}
+
 struct MeterReadingsTest : testing::Test {
   MeterReadingsTest() {
     for (int meter = 0; meter < 10; ++meter) {

@@ -125,6 +125,18 @@ TEST_F(FrameTest, BothFormsCarryOrigins) {
   }
 }
 
+TEST_F(FrameTest, SumOfPhasesHasTheLeastTrustedOriginOfEachPart) {
+  using enum Origin;
+  SensorUpdate update = updates_.back();
+  update.origin = kPseudo;
+  update.labels = {{{{kMeasured, kMeasured}, {kHeld, kPseudo}, {kMeasured, kHeld}}}, /*has_deadband=*/true};
+  update.phases[1].component_sigma = {};
+  const Reading reading = decode_body(encode_binary_frame({&update, 1})).at(0).reading;
+  EXPECT_THAT((std::array{reading.origin, reading.get_origin(0), reading.get_origin(1)}),
+              ElementsAre(kPseudo, kHeld, kPseudo));
+  EXPECT_TRUE(reading.has_deadband);
+}
+
 TEST_F(FrameTest, RejectsInvalidOrigins) {
   const auto decode_extension = [this](const std::string& extension) {
     decode_body(encode_json_frame(updates_).insert(1, R"("gridse":)" + extension + ","));

@@ -59,6 +59,23 @@ class FreezeDetectorTest : public testing::Test {
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
 };
 
+TEST_F(FreezeDetectorTest, RepetitionsWithinADeadbandOnlyLengthenTheUsualInterval) {
+  vary_value(10);
+  Reading reading = make_reading(draw_value());
+  reading.has_deadband = true;
+  EXPECT_THAT(run_snapshots(21, [&](int) { return reading; }), IsEmpty());
+  EXPECT_THAT(repeat_value(64, draw_value()), ElementsAre(63));
+}
+
+TEST_F(FreezeDetectorTest, MovingPseudoComponentDoesNotHideAFrozenValue) {
+  const auto get_reading = [this](int index) {
+    Reading reading{{index < 10 ? draw_value() : 1, draw_value()}, {kSigma * kSigma, 1}, Origin::kPseudo};
+    reading.set_origins(Origin::kMeasured, Origin::kPseudo);
+    return reading;
+  };
+  EXPECT_THAT(run_snapshots(13, get_reading), ElementsAre(11, 12));
+}
+
 TEST_F(FreezeDetectorTest, FineValueIsFrozenFromItsFirstRepetitionUntilItChanges) {
   EXPECT_THAT(vary_value(2), IsEmpty());
   EXPECT_THAT(repeat_value(4, draw_value()), ElementsAre(1, 2, 3));

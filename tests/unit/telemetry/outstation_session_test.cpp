@@ -43,6 +43,7 @@ class OutstationSessionTest : public testing::Test, public outstation::SessionLi
   void handle_value(outstation::Value value) override { calls_.push_back(describe_outstation_value(value)); }
   void handle_response_part() override {}
   void handle_probe_answer(bool has_backlog) override { calls_.emplace_back(has_backlog ? "backlog" : "answer"); }
+  void handle_refusal(std::string_view reason) override { status_.record_error("refused_polls", reason); }
   void handle_poll_end() override { calls_.emplace_back("end"); }
   void handle_gap(std::string_view /*reason*/) override { calls_.emplace_back("gap"); }
 

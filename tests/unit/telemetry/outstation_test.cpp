@@ -27,6 +27,7 @@ struct SimulatedOutstation {
   bool is_dnp3 = false;
   int event_interval_ms = 1;  // of IEC 104
   bool refuses_polls = false;
+  bool refuses_events = false;   // of DNP3
   bool has_overflow = false;     // of DNP3, which then loses every event
   bool has_lost_events = false;  // since the last response
   std::string output;
@@ -66,10 +67,16 @@ struct SimulatedOutstation {
     constexpr char kPollLength = 20;
     std::string response = frame.substr(kControlIndex, 1) +
                            decode_hex(std::exchange(has_lost_events, false) || has_overflow ? "81 0008" : "81 0000");
+    const bool is_poll = frame[2] == kPollLength;
+    if (frame[kControlIndex + 1] == 1 && (is_poll ? refuses_polls : refuses_events)) {
+      response.back() |= 0x04;
+      output += make_dnp3_frames(response);
+      return;
+    }
     if (frame[kControlIndex + 1] == 1) {
       for (const std::string& event : std::exchange(events, {})) response += event;
     }
-    if (frame[2] == kPollLength) {
+    if (is_poll) {
       ++poll_count;
       for (const auto& [address, value] : values) response += encode_object(address, value, false);
     }
@@ -98,6 +105,7 @@ struct OutstationFrame {
   double value = 0;
   Origin origin = Origin::kHeld;
   std::int64_t delay_ms = 0;
+  bool has_deadband = false;
 };
 
 struct OutstationGateway {
@@ -109,28 +117,38 @@ struct OutstationGateway {
   std::vector<protocol::Envelope> inbox;
   std::map<std::int64_t, OutstationFrame> frames;
   std::set<std::int64_t> failures;
+  std::map<std::int64_t, double> voltages;  // that its master has passed on, by arrival
 
   SourceStatus& get_status() { return collector->get_statuses().front(); }
 };
 
 class OutstationTest : public testing::Test {
  protected:
-  void start_gateways(std::string_view voltage_cells = "") {
+  void start_gateways(std::string_view voltage_cells = "", std::string_view further_text = "") {
     if (outstation_.is_dnp3) {
       options_.protocol = outstation::Protocol::kDnp3;
       options_.outstation_address = kLinkAddresses.outstation;
       options_.master_addresses = {kLinkAddresses.master};
     }
-    for (std::size_t index = 0; index < gateways_.size(); ++index) {
-      OutstationGateway& gateway = gateways_.at(index);
+    for (OutstationGateway& gateway : gateways_) {
       gateway.model.emplace(
           TelemetryConfig{.sources = {{"rtu", options_, time_source_}}}, make_sample_network(),
-          fmt::format("address,sensor,unit,on_change\nrtu/{}/1,20,V,{}\nrtu/{}/2,10,from_status",
-                      outstation_.is_dnp3 ? "analog" : "47", voltage_cells, outstation_.is_dnp3 ? "binary" : "47"));
-      gateway.collector.emplace(*gateway.model, kOutstationTiming, get_time_ms(),
-                                make_handlers(gateway, gateways_.at(1 - index)), std::vector<std::string>{"peer"});
+          fmt::format("address,sensor,unit,on_change,pseudo\nrtu/{}/1,20,V,{}\nrtu/{}/2,10,from_status{}",
+                      outstation_.is_dnp3 ? "analog" : "47", voltage_cells, outstation_.is_dnp3 ? "binary" : "47",
+                      further_text));
+      restart_gateway(gateway);
     }
     advance_time(-100);
+  }
+
+  void restart_gateway(OutstationGateway& gateway) {
+    if (gateway.master) disconnect_gateway(gateway);
+    gateway.is_permitted = false;
+    gateway.inbox.clear();
+    gateway.collector.emplace(*gateway.model, kOutstationTiming, get_time_ms(),
+                              make_handlers(gateway, gateways_.at(&gateway == &gateways_[0] ? 1 : 0)),
+                              std::vector<std::string>{"peer"});
+    if (!changes_.empty()) gateway.collector->handle_log_update(changes_, get_time_ms());
   }
 
   // The first gateway connects if both may. The outstation then closes its previous connection.
@@ -205,7 +223,8 @@ class OutstationTest : public testing::Test {
   Collector::Handlers make_handlers(OutstationGateway& gateway, OutstationGateway& peer) {
     const auto on_frame = [this, &gateway](const StreamFrame& frame) {
       gateway.frames[frame.snapshot_id - kSnapshotId] = {*frame.updates[0].phases[0].measured[0],
-                                                         frame.updates[0].origin, get_time_ms() - frame.snapshot_id};
+                                                         frame.updates[0].origin, get_time_ms() - frame.snapshot_id,
+                                                         frame.updates[0].labels.has_deadband};
     };
     const auto on_poll_request = [&gateway](Index, std::int64_t time_ms) {
       if (gateway.master) gateway.master->request_poll(time_ms);
@@ -240,12 +259,19 @@ class OutstationTest : public testing::Test {
       }
     };
     Collector* collector = &*gateway.collector;
+    const auto on_messages = [&gateway](std::span<const Message> messages, std::int64_t time_ms) {
+      for (const Message& message : messages) {
+        const Sample& sample = message.samples.front();
+        if (sample.kind == SampleKind::kScalar) gateway.voltages[time_ms - kSnapshotId] = sample.value.value_or(0);
+      }
+      gateway.collector->handle_messages(0, messages, time_ms);
+    };
     const SourceConfig& source = gateway.model->config.sources.front();
-    gateway.master.emplace(*source.find_outstation_options(), 0,
-                           outstation::MasterTiming{kOutstationTiming.period, source.tolerance}, gateway.get_status(),
-                           outstation::MasterHandlers{std::bind_front(&Collector::handle_messages, collector, 0),
-                                                      std::bind_front(&Collector::handle_progress, collector, 0)},
-                           send_bytes, get_time_ms());
+    gateway.master.emplace(
+        *source.find_outstation_options(), 0, outstation::MasterTiming{kOutstationTiming.period, source.tolerance},
+        gateway.get_status(),
+        outstation::MasterHandlers{on_messages, std::bind_front(&Collector::handle_progress, collector, 0)}, send_bytes,
+        get_time_ms());
   }
 
   std::string take_input() {
@@ -273,7 +299,7 @@ class OutstationTest : public testing::Test {
     }
     for (const auto& request : reports_.make_requests(table_, 1, get_time_ms() + 2000)) {
       record_ = make_next_record(record_, request, {}, {}, get_time_ms());
-      const protocol::LoggedChange change = protocol::parse_logged_change(record_);
+      const protocol::LoggedChange change = changes_.emplace_back(protocol::parse_logged_change(record_));
       table_.apply_change(change);
       switchings_.emplace_back(table_.get_state({10, 0}).value(), change.effective_time_ms - kSnapshotId);
       for (OutstationGateway& reader : gateways_)
@@ -287,6 +313,7 @@ class OutstationTest : public testing::Test {
   protocol::ReportQueue reports_;
   protocol::SwitchTable table_;
   protocol::TopologyRecord record_;
+  std::vector<protocol::LoggedChange> changes_;
 };
 
 TEST_F(OutstationTest, LinkConfirmsAnUnchangedValueAndTheFrameLeavesWithTheConfirmation) {
@@ -424,6 +451,58 @@ TEST_F(OutstationTest, RefusedPollConfirmsNothingAndIsRepeatedLessAndLessOften) 
   EXPECT_LT(outstation_.poll_count, 9);
 }
 
+TEST_F(OutstationTest, RefusedFirstInterrogationIsRepeated) {
+  outstation_.refuses_polls = true;
+  start_gateways();
+  advance_time(1000);
+  outstation_.refuses_polls = false;
+  EXPECT_EQ(read_frame(4000).first, 100);
+}
+
+TEST_F(OutstationTest, RefusedReadOfAllClassesIsAnErrorAndIsRepeated) {
+  outstation_.is_dnp3 = outstation_.refuses_polls = true;
+  start_gateways();
+  advance_time(1000);
+  EXPECT_THAT(gateways_[0].get_status().get_last_error(), testing::HasSubstr("refused with IIN2 0x04"));
+  outstation_.refuses_polls = false;
+  EXPECT_EQ(read_frame(4000).first, 100);
+}
+
+TEST_F(OutstationTest, RefusedReadOfTheEventsConfirmsNothing) {
+  outstation_.is_dnp3 = true;
+  start_gateways();
+  advance_time(1000);
+  outstation_.refuses_events = true;
+  set_value_at(5000, kBreakerAddress, 0);
+  outstation_.set_value(kVoltageAddress, 90);
+  EXPECT_EQ(read_frame(6000).first, 90);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(6000))));
+}
+
+TEST_F(OutstationTest, TaggedCopiesOfAReclosingAreNotReplayed) {
+  start_gateways();
+  set_value_at(1000, kBreakerAddress, 0);
+  set_value_at(1300, kBreakerAddress, 1);
+  for (const int state : {0, 1}) {
+    advance_time(1900 + (300 * state));
+    outstation_.events.push_back(SimulatedOutstation::encode_value(kBreakerAddress, state, 3, 1000 + (300 * state)));
+  }
+  set_value_at(5000, kBreakerAddress, 0, 5000);
+  advance_time(5100);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, 1001), Pair(1, 1301), Pair(0, 5000)));
+}
+
+TEST_F(OutstationTest, StateWithoutEventsMayHaveChangedSinceTheLastPoll) {
+  options_.poll_interval = Milliseconds(10'000);
+  start_gateways("", ",no");
+  advance_time(13'000);
+  suspect_snapshots_.clear();
+  outstation_.values[kBreakerAddress] = 0;
+  advance_time(21'000);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(12'000))));
+  EXPECT_THAT(suspect_snapshots_, testing::IsSupersetOf({12'000, 14'000, 16'000, 18'000}));
+}
+
 TEST_F(OutstationTest, FetchedEventsApplyToTheSnapshotThatTheyPreceded) {
   outstation_.is_dnp3 = true;
   start_gateways();
@@ -521,6 +600,30 @@ TEST_F(OutstationTest, PollInEachPeriodMeasuresAValueThatChangesInEach) {
   }
 }
 
+class DeadbandTest : public OutstationTest {
+ protected:
+  // Changes the voltage by each step before a poll, and returns whether the next poll may repeat it.
+  bool run_steps(const std::vector<int>& steps, bool has_events, std::string_view on_change = "") {
+    options_.poll_interval = Milliseconds(2000);
+    start_gateways(on_change);
+    int snapshot_ms = 4000;
+    for (const int step : steps) {
+      set_value_at(std::exchange(snapshot_ms, snapshot_ms + 2000) - 600, kVoltageAddress,
+                   outstation_.values[kVoltageAddress] + step);
+      if (!has_events) outstation_.events.clear();
+    }
+    EXPECT_THAT(read_frame(snapshot_ms), Pair(outstation_.values[kVoltageAddress], Origin::kMeasured));
+    return gateways_[0].frames.at(snapshot_ms).has_deadband;
+  }
+};
+
+TEST_F(DeadbandTest, EventsOfSimilarSizeShowOneDespiteAJump) {
+  EXPECT_TRUE(run_steps({22, 24, -21, 900, -23, 26}, true));
+}
+TEST_F(DeadbandTest, OneSmallStepRefutesIt) { EXPECT_FALSE(run_steps({22, -35, 2, 14, -41, 19}, true)); }
+TEST_F(DeadbandTest, PolledChangeWithoutAnEventRefutesIt) { EXPECT_FALSE(run_steps({22, 24}, false)); }
+TEST_F(DeadbandTest, PointThatIsOnlyPolledHasNone) { EXPECT_FALSE(run_steps({}, false, "no")); }
+
 TEST_F(OutstationTest, LaterSwitchingOverAnAsymmetricLinkIsNotAppliedWithoutAFlag) {
   round_trip_ms_ = 600;
   asymmetry_ms_ = 290;
@@ -575,6 +678,21 @@ class SeededOutstationTest : public OutstationTest, public testing::WithParamInt
   History history_{{1, -1000}};
   int clock_error_ms_ = 0;
   bool is_buffering_ = false;
+
+  void expect_true_or_suspect_states(bool has_faults) {
+    for (std::int64_t snapshot_ms = 6000; snapshot_ms < time_ms_ - 2000; snapshot_ms += 2000) {
+      if (suspect_snapshots_.contains(snapshot_ms)) {
+        const auto is_near = [&](const auto& entry) {
+          return std::abs(entry.second - snapshot_ms) < 2 * round_trip_ms_;
+        };
+        EXPECT_TRUE(has_faults || std::ranges::any_of(history_, is_near)) << snapshot_ms << describe_run();
+      } else {
+        EXPECT_THAT(find_state(switchings_, snapshot_ms),
+                    testing::AnyOf(find_state(history_, snapshot_ms - 100), find_state(history_, snapshot_ms + 100)))
+            << snapshot_ms << describe_run();
+      }
+    }
+  }
 };
 
 TEST_P(SeededOutstationTest, EachSnapshotHasTheTrueStateOrIsSuspect) {
@@ -590,19 +708,94 @@ TEST_P(SeededOutstationTest, EachSnapshotHasTheTrueStateOrIsSuspect) {
     if (has_faults) inject_fault();
     advance_time(time_ms_ + (has_faults ? 12'000 : 0));
   }
-  for (std::int64_t snapshot_ms = 6000; snapshot_ms < time_ms_ - 2000; snapshot_ms += 2000) {
-    if (suspect_snapshots_.contains(snapshot_ms)) {
-      const auto is_near = [&](const auto& entry) { return std::abs(entry.second - snapshot_ms) < 2 * round_trip_ms_; };
-      EXPECT_TRUE(has_faults || std::ranges::any_of(history_, is_near)) << snapshot_ms << describe_run();
-    } else {
-      EXPECT_THAT(find_state(switchings_, snapshot_ms),
-                  testing::AnyOf(find_state(history_, snapshot_ms - 100), find_state(history_, snapshot_ms + 100)))
-          << snapshot_ms << describe_run();
-    }
-  }
+  expect_true_or_suspect_states(has_faults);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SeededOutstationTest, testing::Range(0, 40));
+// The voltage rises with each change, so its value identifies its time.
+class SeededValueTest : public SeededOutstationTest {
+ protected:
+  void run_device(std::int64_t duration_ms) {
+    for (const std::int64_t end_time_ms = time_ms_ + duration_ms; time_ms_ < end_time_ms;) {
+      advance_time(std::min(end_time_ms, time_ms_ + 1 + draw_integer(1400)));
+      raise_voltage();
+    }
+  }
+
+  void raise_voltage() {
+    send_event(kVoltageAddress, outstation_.values[kVoltageAddress] + 1);
+    voltages_[time_ms_] = outstation_.values[kVoltageAddress];
+  }
+
+  void run_fault() {
+    enum Kind : std::uint8_t { kPause, kStall, kBacklog, kOverflow, kRefusal, kReset, kRestart, kKindCount };
+    const int kind = draw_integer(kKindCount);
+    OutstationGateway* const gateway = connected_gateway_;
+    if (gateway == nullptr) return;
+    gateway->is_paused = kind == kPause;
+    is_link_stalled_ = kind == kStall;
+    outstation_.has_overflow = kind == kOverflow && outstation_.is_dnp3;
+    outstation_.refuses_polls = kind == kRefusal;
+    outstation_.refuses_events = kind == kRefusal && draw_integer(2) == 0;
+    if (kind == kReset) disconnect_gateway(*gateway);
+    if (kind == kRestart) restart_gateway(*gateway);
+    fault_names_ += fmt::format(" {} at {}", kind, time_ms_);
+    for (int count = draw_integer(4); count >= 0; --count) {
+      run_device(1 + draw_integer(1500));
+      for (int index = kind == kBacklog ? draw_integer(400) : 0; index > 0; --index) raise_voltage();
+      if (draw_integer(2) == 0 && history_.back().second + 2500 < time_ms_) operate_breaker();
+    }
+    gateway->is_paused = is_link_stalled_ = false;
+    outstation_.has_overflow = outstation_.refuses_polls = outstation_.refuses_events = false;
+  }
+
+  static double find_voltage(const std::map<std::int64_t, double>& voltages, std::int64_t time_ms) {
+    const auto next = voltages.upper_bound(time_ms);
+    return next == voltages.begin() ? 0 : std::prev(next)->second;
+  }
+
+  void expect_last_value(const OutstationGateway& gateway, std::int64_t snapshot_ms, const OutstationFrame& frame) {
+    SCOPED_TRACE(fmt::format("snapshot {}, faults:{}{}", snapshot_ms, fault_names_, describe_run()));
+    EXPECT_GE(frame.value, find_voltage(gateway.voltages, snapshot_ms));
+    if (frame.origin == Origin::kMeasured) {
+      EXPECT_GE(frame.value, find_voltage(voltages_, snapshot_ms - 100 - 1));
+      EXPECT_LE(frame.value, find_voltage(voltages_, snapshot_ms + 100));
+    }
+  }
+
+  std::map<std::int64_t, double> voltages_{{-1000, 100}};
+  std::string fault_names_;
+};
+
+TEST_P(SeededValueTest, EachFrameHasTheLastValueAndEachSnapshotTheTrueStateOrAFlag) {
+  const bool has_faults = GetParam() % 2 == 1;
+  outstation_.is_dnp3 = draw_integer(2) == 0;
+  round_trip_ms_ = draw_integer(601);
+  options_.poll_interval = Milliseconds(std::array{2000, 10'000, 60'000}.at(draw_integer(3)));
+  if (has_faults) clock_error_ms_ = std::array{0, -1500, 1500, -3'600'000}.at(draw_integer(4));
+  start_gateways();
+  run_device(7000);
+  for (int count = 0; count < 5; ++count) {
+    operate_breaker();
+    run_device(3000 + draw_integer(2000));
+    if (has_faults) run_fault();
+    run_device(12'000);
+  }
+  expect_true_or_suspect_states(has_faults);
+  for (const OutstationGateway& gateway : gateways_) {
+    for (const auto& [snapshot_ms, frame] : gateway.frames) expect_last_value(gateway, snapshot_ms, frame);
+  }
+  RecordProperty("snapshot_count", static_cast<int>((time_ms_ - 6000) / 2000));
+  RecordProperty("suspect_count",
+                 static_cast<int>(std::distance(suspect_snapshots_.lower_bound(6000), suspect_snapshots_.end())));
+}
+
+int get_seed_count() {
+  const char* const text = std::getenv("GRIDSE_OUTSTATION_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  return text == nullptr ? 40 : std::stoi(text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededValueTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededOutstationTest, testing::Range(0, get_seed_count()));
 
 TEST_F(OutstationTest, BufferedEventsPrecedeTheFirstPollAndAreDiscarded) {
   for (int index = 0; index <= 300; ++index) outstation_.set_value(kBreakerAddress, 1 - index % 2, -60'000 + index);
@@ -707,6 +900,18 @@ TEST_F(OutstationTest, StandbyBridgesAPauseAndTheDisplacedGatewayYields) {
   EXPECT_THAT(read_frame(4000, 1), Pair(90, Origin::kHeld));
   EXPECT_THAT(read_frame(4000, 0), Pair(90, Origin::kHeld));
   EXPECT_TRUE(gateways_[0].get_status().is_standby());
+}
+
+TEST_F(OutstationTest, StandbyKeepsItsCopyWhileARestartedGatewayConnects) {
+  round_trip_ms_ = 600;
+  start_gateways("", "\n,1022,kW,,100");
+  advance_time(5400);
+  restart_gateway(gateways_[0]);
+  EXPECT_THAT(read_frame(6000, 1), Pair(100, Origin::kHeld));
+  // That frame would have had only the pseudo value, and the same rank.
+  EXPECT_FALSE(gateways_[0].frames.contains(6000));
+  EXPECT_THAT(gateways_[1].failures, IsEmpty());
+  EXPECT_THAT(read_frame(10'000), Pair(100, Origin::kHeld));
 }
 
 TEST_F(OutstationTest, GatewayThatIsCutOffFromTheLogLeavesTheLink) {
