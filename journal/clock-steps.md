@@ -26,9 +26,22 @@ with an expired ID from the wrong clock, and the workers kept it. Seed 12763 fou
 
 The limit is 60 s because a step below it costs at most that long, and an idle cluster still reports a short outage at once.
 
+## Frames with the cluster's own time
+
+Telemetry stamps its frames with the cluster time, so one held value confirmed a wrong clock against all other sources. These options were compared by counterexamples.
+
+| Option | Verdict |
+|---|---|
+| Such frames never confirm | A cluster with only outstations would never resume after an outage |
+| They confirm unless any source is behind | One meter with a wrong time zone would block the recovery from a long outage for ever |
+| **They wait for 2.5 periods, and then for as long as a source contradicts** | Chosen (`ClockGuard`). A contradiction must begin within a minute after the log's head, as it does at a step. A telemetry source must also have agreed with the cluster before |
+
+A device's time that agrees ends the wait at once. The waiting gateway asks all others, since a frame with a source's time can arrive at any. A contradiction lasts for a minute after its last time.
+
 ## What remains
 
-- Frames with the same wrong time confirm it. Gateways stamp undated and pseudo telemetry with the cluster time, so such a source is no protection, and defeats the others.
+- Sources with the same wrong time confirm it, and so does the lack of any source with a time: an outage of that length gives the same inputs.
+- If all gateways restart over a minute into a step, the sources look like slow ones after an outage, and the gateways' own frames confirm the wrong time.
 - After an outage of over a minute, a shortened retention applies only with the next frame, because commit records carry it.
 - Clocks that slew, or step by less than a minute at a time, are followed.
 - An undated change in the gap can apply to the first snapshot after it although that began up to 1.4 s earlier.
