@@ -310,6 +310,8 @@ paths:
         - {name: from, in: query, schema: &time {type: integer, format: int64, description: Unix milliseconds}}
         - {name: to, in: query, schema: *time}
         - {name: table, in: query, schema: {enum: [history, phases]}}
+        - &newest_ids {name: newest_ids, in: query, description: See models.md, schema: {type: boolean, default: true}}
+        - &id_model {name: model_version, in: query, description: The model of the IDs, schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: The history
@@ -342,7 +344,9 @@ paths:
         - {name: table, in: query, schema: {enum: [aggregates, phases, service_voltages, unbalances, loadings]}}
         - {name: part, in: query, schema: {type: integer}}
         - {name: part_count, in: query, schema: {type: integer}}
-        - {name: newest_ids, in: query, schema: {type: boolean, default: false}}
+        - *newest_ids
+        - *id_model
+        - {name: replaced, in: query, description: See aggregates.md, schema: {type: boolean}}
       responses:
         "200":
           description: One table of aggregates.md
@@ -664,10 +668,11 @@ paths:
                           description: The first 1000, or in the status about 100 (telemetry-states.md)
                           items:
                             type: object
-                            required: [id, address, cause, reported_value]
+                            required: [id, address, terminals, cause, reported_value]
                             properties:
                               id: {type: integer}
                               address: {type: string}
+                              terminals: {type: array, items: {type: integer}, description: "From 1: those whose status it sets. None for a tap"}
                               cause:
                                 enum: [overridden, no_report, invalid, expired, element_replaced, log_unreadable,
                                        out_of_range, time_ahead, unordered, not_yet_logged]

@@ -345,3 +345,12 @@ An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, 
 | Change | Reason |
 |---|---|
 | `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` is removed | It tested the election timeout that grew with the nodes, which is [removed](etcd-load.md) |
+
+## Reads that follow their element
+
+| Change | Reason |
+|---|---|
+| `compute_aggregate_digests` adds `newest_ids=false` | The fixture of 0.4.0 has a renumbering, so only the stored IDs give its digests, which are unchanged. `test_reads_follow_a_renumbering_of_release_0_4_0` checks the default |
+| `RenumberedReadsTest` replaces `RowsFollowTheirElementsThroughARenumbering` | That one required another bus's past by default |
+| `test_renumbered_views.py` replaces `test_trend_omits_the_snapshots_of_an_earlier_model` | That one required a gap for a bus that was only renamed. The new one exchanges two IDs, and checks the values of both trends |
+| The console test expects "the device reports closed" instead of "1", and `expect_doubt` the field `terminals` | The wording was the bug |

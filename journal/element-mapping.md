@@ -16,4 +16,14 @@ The activation's blob stores it together with those of the earlier activations (
 
 None of the rejected options was built or measured.
 
+## Reads
+
+| Question | Options | Choice |
+|---|---|---|
+| The model of a request that names none | That of each row, as in 0.4.0; that of the range's end, so that a fixed range never changes; the newest | The newest. Users take IDs from the present network, and a client that pages through a range would otherwise change its bus between pages |
+| The interval of an activation | Omit it, as the first fix did; end it at the activation; translate the samples | Translate the later samples to the IDs of its start. The means stay those of whole intervals, a restart needs no new state, and no format changes. A new element that takes a used ID lacks that one interval |
+| A removed element whose ID was taken | Invent an ID in the gateway, which parts and windows would have to agree on; let the client ask each earlier model | The second, with `replaced=true`, which selects each such element under exactly one model |
+
+Only the omission was built.
+
 **What remains.** A source that names no model, and whose frame fits only a model that has left the history, is believed. Releases up to 0.4.0 stored no mapping, so readers match those files again.

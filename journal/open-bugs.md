@@ -21,7 +21,7 @@
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515, K516 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md). No fix has been tried |
-| K320, K321 | Gaps of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
+| K320 | A gap of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
 
@@ -31,10 +31,10 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 |---|---|
 | Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
-| Activation | workflow-14, view-2, J4, J23 |
+| Activation | J4; of J23, a renumbering without labels that looks like an edit |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
 | Outages | The fix of [etcd's collapse](bugs/etcd-collapses-at-four-million.md) is not confirmed on many machines; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
-| Planning | workflow-13, reported-13 and 17, view-4 to 13. An import's comparison still solves its own translation. A range export of a table without `status` does not name skips |
+| Planning | workflow-13, reported-13 and 17. An import's comparison still solves its own translation. |
 
 ## Costs that need another look
 
@@ -71,5 +71,4 @@ At 4 million buses, both solving observers [failed `standard_deviations`](one-co
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
 - A study of an estimate with suspect zones does not say so, and a bus with one backfed phase has no loadings in it.
 - A wrong switch state near an area's border once left 124 buses 0.008 pu off, and once two buses 1.017 pu, also in one area and in f6a69a79.
-- `/v1/aggregates?newest_ids=true` omits the interval of an activation for every renumbered element.
 - Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline.

@@ -55,7 +55,7 @@ std::map<Channel, std::vector<Series>> simulate_series(int interval_count) {
       estimator.set_topology(snapshot.scenario.topology_change, index);
       const offline::SnapshotEstimate estimate = estimator.estimate_snapshot(
           grid::compute_snapshot_readings(catalog, snapshot.scenario.sensors, grid::UnlistedValues::kDrop));
-      accumulator.add_estimate(alarms::convert_offline_estimate(estimate, snapshot_index));
+      accumulator.add_estimate(alarms::convert_offline_estimate(estimate, snapshot_index), {});
     }
     for (const Row& row : accumulator.list_rows(0, kIntervalMs))
       by_element[{row.channel, row.element_id}].push_back(row.statistics);

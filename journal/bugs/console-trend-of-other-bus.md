@@ -19,5 +19,5 @@ tutorial also keeps the network's frequency, and no longer uses a deprecated nam
 
 ## Test
 
-`tests/system/console/test_switch_states.py`, `test_trend_omits_the_snapshots_of_an_earlier_model`, and
+`tests/system/console/test_renumbered_views.py`, since the trend [follows its bus](reads-follow-an-id.md), and
 `test_network_file_keeps_the_frequency_and_the_ids_of_a_revised_network` in `tests/system/cluster/test_tutorial.py`.

@@ -6,7 +6,21 @@
 
 namespace gridse::aggregates {
 
-void Accumulator::add_estimate(const protocol::Estimate& estimate) {
+void Accumulator::add_estimate(const protocol::Estimate& estimate, const grid::ElementMapping& mapping) {
+  if (mapping.is_identity()) {
+    add_zones(estimate);
+    return;
+  }
+  Accumulator samples;
+  samples.add_zones(estimate);
+  for (const Row& row : samples.rows_) {
+    if (const std::optional<Id> id = mapping.find_successor_id(row.element_id)) {
+      find_or_add_series(*id, row.channel).merge(row.statistics);
+    }
+  }
+}
+
+void Accumulator::add_zones(const protocol::Estimate& estimate) {
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; const grid::ZonePlan& plan : feeder.plan->zones) {
       const estimation::ZoneResult& result = feeder.shard->result.zones.at(index++);

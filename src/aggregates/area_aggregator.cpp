@@ -177,6 +177,7 @@ AreaAggregator::Step AreaAggregator::start_interval() {
                                  ? state_.partial_interval().first_start_ms()
                                  : std::max(get_interval_start(position_ms_), state_.complete_time_ms());
         accumulator_ = accumulator;
+        interval_mapping_ = {};
         return true;
       });
 }
@@ -254,13 +255,37 @@ Future<std::monostate> AreaAggregator::add_publication(const protocol::Publicati
     area_count_ = std::max<Index>(area_count_, index->areas_size());
     if (std::cmp_greater_equal(area_, index->areas_size())) return Future(std::monostate());
     return loader.load_estimate(publication, {.area_ids = {static_cast<Id>(area_)}})
-        .then([this](const protocol::Estimate& estimate) {
-          return reader_.bulk_tasks.run_task([accumulator = accumulator_, estimate] {
-            accumulator->add_estimate(estimate);
-            return std::monostate();
+        .then([this, version = publication.topology_version()](const protocol::Estimate& estimate) {
+          return load_interval_mapping(version).then([this, estimate](const SharedMapping& mapping) {
+            return reader_.bulk_tasks.run_task([accumulator = accumulator_, estimate, mapping] {
+              accumulator->add_estimate(estimate, *mapping);
+              return std::monostate();
+            });
           });
         });
   });
+}
+
+Future<AreaAggregator::SharedMapping> AreaAggregator::load_interval_mapping(protocol::TopologyVersion version) {
+  if (interval_mapping_.topology_version == version) return Future(interval_mapping_.mapping);
+  const auto load_mapping = [this, version](const protocol::TopologyRecord& record) {
+    if (interval_mapping_.model_version == record.model_version()) {
+      return Future(IntervalMapping{version, record.model_version(), interval_mapping_.mapping});
+    }
+    return reader_.networks.read_activations(std::numeric_limits<std::size_t>::max(), interval_start_ms_, version)
+        .then([this, record](const std::vector<protocol::TopologyRecord>& activations) {
+          return reader_.networks.load_mapping(activations.back().version(), record);
+        })
+        .then([version, model_version = record.model_version()](const grid::ElementMapping& mapping) {
+          return IntervalMapping{version, model_version,
+                                 std::make_shared<const grid::ElementMapping>(mapping.invert_mapping())};
+        });
+  };
+  const auto keep_ids = [version](const protocol::LostVersionsError&) {
+    return IntervalMapping{version, 0, std::make_shared<const grid::ElementMapping>()};
+  };
+  return catch_lost_versions(reader_.log.read_topology(version).then(load_mapping), keep_ids)
+      .then([this](const IntervalMapping& loaded) { return (interval_mapping_ = loaded).mapping; });
 }
 
 AreaAggregator::Step AreaAggregator::save_interval() {

@@ -24,6 +24,7 @@ class AreaAggregator {
  private:
   // Its value says whether another step can follow at once.
   using Step = Future<bool>;
+  using SharedMapping = std::shared_ptr<const grid::ElementMapping>;
 
   void run_steps();
   Step run_step();
@@ -34,6 +35,8 @@ class AreaAggregator {
   Step add_next_record();
   Step add_record(const protocol::CommitRecord& record);
   Future<std::monostate> add_publication(const protocol::Publication& publication);
+  // Returns the mapping from the model of `version` to that of the interval's start, whose IDs its rows have.
+  Future<SharedMapping> load_interval_mapping(protocol::TopologyVersion version);
   Step save_interval();
   Future<protocol::AggregateState> merge_intervals(protocol::AggregateState state);
   Step write_state(const protocol::AggregateState& state);
@@ -66,6 +69,12 @@ class AreaAggregator {
   std::shared_ptr<Accumulator> accumulator_;
   std::int64_t interval_start_ms_ = 0;
   std::int64_t position_ms_ = 0;
+  // The last result of load_interval_mapping in this interval, if there is one.
+  struct IntervalMapping {
+    protocol::TopologyVersion topology_version = 0;
+    protocol::TopologyVersion model_version = 0;
+    SharedMapping mapping;
+  } interval_mapping_;
   Index area_count_ = 1;
   // Estimates before this time will soon be due to expire.
   std::int64_t expiry_midpoint_ms_ = 0;

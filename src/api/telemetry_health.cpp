@@ -101,6 +101,7 @@ nlohmann::ordered_json describe_switches(const google::protobuf::RepeatedPtrFiel
     list.push_back(
         {{"id", entry.element_id()},
          {"address", entry.address()},
+         {"terminals", entry.terminals()},
          {"cause", entry.cause()},
          {"reported_value", entry.has_reported_value() ? nlohmann::ordered_json(entry.reported_value()) : nullptr}});
   }

@@ -1,5 +1,7 @@
 #include "client/csv_export.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "client/progress.h"
 #include "wire/parameters.h"
 
@@ -14,14 +16,26 @@ struct SnapshotCsv {
   std::string text;  // with a header; empty unless the snapshot is published
 };
 
-std::string fetch_table(ClusterClient& client, std::string_view snapshot, const CsvExportOptions& options,
-                        bool allows_absent_buses) {
-  return client.fetch_body(fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot, get_table_paths().at(options.table),
-                                       options.table, options.selection.format_parameters(allows_absent_buses)),
-                           "text/csv");
+std::string get_header(const std::string& text) { return text.substr(0, text.find('\n') + 1); }
+
+// A row of a skip needs the column `status`. No field has a line break.
+std::string add_status_column(std::string text) {
+  const std::vector<std::string> columns = api::split_text(text.substr(0, text.find('\r')), ',');
+  if (std::ranges::count(columns, "status") > 0) {
+    return text;
+  }
+  boost::replace_all(text, "\r\n", ",published\r\n");
+  boost::replace_first(text, ",published\r\n", ",status\r\n");
+  return text;
 }
 
-std::string get_header(const std::string& text) { return text.substr(0, text.find('\n') + 1); }
+std::string fetch_table(ClusterClient& client, std::string_view snapshot, const CsvExportOptions& options,
+                        bool allows_absent_buses) {
+  return add_status_column(
+      client.fetch_body(fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot, get_table_paths().at(options.table),
+                                    options.table, options.selection.format_parameters(allows_absent_buses)),
+                        "text/csv"));
+}
 
 SnapshotCsv fetch_csv(ClusterClient& client, std::int64_t snapshot_id, const CsvExportOptions& options,
                       bool allows_absent_buses) try {
@@ -46,7 +60,7 @@ class CsvLoader {
       }
     }
     for (const Id bus_id : options_.selection.bus_ids) {
-      client_.fetch_body(fmt::format("/v1/buses/{0}/history?from={1}&to={1}", bus_id, snapshot_id));
+      client_.fetch_body(fmt::format("/v1/buses/{0}/history?from={1}&to={1}&newest_ids=false", bus_id, snapshot_id));
     }
     are_buses_checked_ = true;
     return load_snapshot(snapshot_id);

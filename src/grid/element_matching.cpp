@@ -175,9 +175,11 @@ class Matcher {
     }
     match_by_id();
     match_by_name();
+    doubt_ids_after_moves();
     pair_unlabelled_remainder(&Group::current);
     pair_unlabelled_remainder(&Group::next);
     if (layer == Layer::kNodes) {
+      has_same_node_ids_ = std::ranges::equal(current_, next_, {}, &Identity::id, &Identity::id);
       for (const Identity& node : current_) {
         if (!node.is_matched) removed_node_ids_.insert(node.id);
       }
@@ -423,6 +425,14 @@ class Matcher {
     visit_groups([](const Identity& element) { return element.id; }, match_group, Conversions::kExcluded);
   }
 
+  // An ID whose element seems to have moved may have gone to another element. That takes a
+  // renumbering, which adds or removes the ID of a node, or else changes the network in two locations.
+  void doubt_ids_after_moves() {
+    if (!has_same_node_ids_ || moved_element_ids_.size() > 1) renumbered_components_.merge(moved_components_);
+    moved_components_.clear();
+    moved_element_ids_.clear();
+  }
+
   // After a renumbering, an element that seems to exist only in the model of `side` may be any unlabelled one.
   void pair_unlabelled_remainder(Group::Members Group::* side) {
     const auto pair_group = [this, side](Group group) {
@@ -452,10 +462,14 @@ class Matcher {
 
   // Weaker evidence does not resolve an ambiguity.
   void record_pair(Identity& current, Identity& next, bool is_certain, bool is_named = false) {
+    const bool has_moved = current.id == next.id && current.get_location() != next.get_location();
+    if (has_moved) moved_element_ids_.insert(next.id);
     if (!is_certain || current.is_ambiguous || next.is_ambiguous) {
       has_moved_id_ |= current.id != next.id && std::ranges::binary_search(next_, current.id, {}, &Identity::id);
-      if (current.id == next.id || std::ranges::binary_search(current_, next.id, {}, &Identity::id) ||
-          std::ranges::binary_search(next_, current.id, {}, &Identity::id)) {
+      if (has_moved && !current.is_ambiguous && !next.is_ambiguous) {
+        moved_components_.insert(next.component);
+      } else if (current.id == next.id || std::ranges::binary_search(current_, next.id, {}, &Identity::id) ||
+                 std::ranges::binary_search(next_, current.id, {}, &Identity::id)) {
         renumbered_components_.insert(next.component);
         if (current.id != next.id && !next.has_named_terminals) moved_ids_.try_emplace(next.component, current.id);
       }
@@ -479,6 +493,10 @@ class Matcher {
   std::vector<Identity> next_;
   // Those of which an ID may have gone to another element. Then any match that rests on IDs alone may be a coincidence.
   std::set<Component> renumbered_components_;
+  // Of the current layer: the IDs that have other terminals, and the components in which that leaves a match in doubt.
+  std::set<Id> moved_element_ids_;
+  std::set<Component> moved_components_;
+  bool has_same_node_ids_ = false;
   // By component, an element of the current model that has no labelled terminals and may have got another ID.
   std::map<Component, Id> moved_ids_;
   // False if the models share no external ID, as when each export generates new ones.

@@ -166,46 +166,48 @@ Future<grid::ElementMapping> NetworkLoader::load_mapping(TopologyVersion source_
   if (source_version >= record.model_version()) {
     return Future(grid::ElementMapping());
   }
+  return load_history(source_version, record).then([=](const ModelHistory& history) {
+    return ModelMappings(history, record, record.model_version()).get_named_mapping(source_version);
+  });
+}
+
+Future<ModelHistory> NetworkLoader::load_history(TopologyVersion first_version, const TopologyRecord& record) {
+  if (const auto entry = matched_histories_.find(record.model_version());
+      entry != matched_histories_.end() && entry->second.first_model_version() <= first_version) {
+    return Future(entry->second);
+  }
   return load_activation(record).then([=, this](const std::shared_ptr<const ModelActivation>& activation) {
-    const TopologyVersion first_version =
-        std::max(source_version,
-                 activation->has_history() ? activation->history().first_model_version() : record.model_version() - 1);
-    const auto load_last_part = [=, this] {
-      if (activation->has_history()) {
-        return Future(*ModelMappings(*activation, record, record.model_version()).find_mapping(first_version));
-      }
-      return log_.read_topology(first_version).then([=, this](const TopologyRecord& previous) {
-        return match_model_files(previous, record);
-      });
-    };
-    return load_last_part().then([=, this](const grid::ElementMapping& last_part) {
-      if (first_version == source_version) {
-        return Future(last_part);
-      }
-      return log_.read_topology(first_version)
-          .then(std::bind_front(&NetworkLoader::load_mapping, this, source_version))
-          .then([last_part](const grid::ElementMapping& first_part) { return first_part.append_mapping(last_part); });
+    const ModelHistory stored = get_model_history(*activation, record);
+    if (stored.first_model_version() <= first_version) {
+      return Future(stored);
+    }
+    if (activation->has_history()) {
+      return log_.read_topology(stored.first_model_version())
+          .then(std::bind_front(&NetworkLoader::load_history, this, first_version))
+          .then([stored](const ModelHistory& earlier) { return join_histories(earlier, stored); });
+    }
+    return log_.read_topology(record.model_version() - 1).then([=, this](const TopologyRecord& previous) {
+      return load_history(first_version, previous)
+          .then(std::bind_front(&NetworkLoader::match_model_files, this, previous, record));
     });
   });
 }
 
-Future<grid::ElementMapping> NetworkLoader::match_model_files(const TopologyRecord& previous,
-                                                              const TopologyRecord& next) {
+Future<ModelHistory> NetworkLoader::match_model_files(const TopologyRecord& previous, const TopologyRecord& next,
+                                                      const ModelHistory& history) {
   if (previous.network_digest() == next.network_digest()) {
-    return Future(grid::ElementMapping());
+    return Future(history);
   }
-  if (const auto entry = matched_mappings_.find(next.model_version()); entry != matched_mappings_.end()) {
-    return Future(entry->second);
-  }
+  const TopologyVersion version = next.model_version();
   return join_futures(std::vector{load_model(previous), load_model(next)})
-      .then([this](const auto& files) {
-        return tasks_.run_task([files] {
-          return grid::match_elements(grid::parse_network(*files[0]), grid::parse_network(*files[1])).make_mapping();
+      .then([this, history, version, digest = previous.network_digest()](const auto& files) {
+        return tasks_.run_task([=] {
+          return append_matching(history, version, digest,
+                                 grid::match_elements(grid::parse_network(*files[0]), grid::parse_network(*files[1]),
+                                                      decode_removed_elements(history.removed_elements())));
         });
       })
-      .then([this, version = next.model_version()](const grid::ElementMapping& mapping) {
-        return matched_mappings_[version] = mapping;
-      });
+      .then([this, version](const ModelHistory& matched) { return matched_histories_[version] = matched; });
 }
 
 Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
@@ -222,8 +224,9 @@ Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecor
   });
 }
 
-Future<std::vector<TopologyRecord>> NetworkLoader::read_activations(std::size_t limit, SnapshotId first_snapshot_id) {
-  return append_activations({}, std::nullopt, limit, first_snapshot_id);
+Future<std::vector<TopologyRecord>> NetworkLoader::read_activations(std::size_t limit, SnapshotId first_snapshot_id,
+                                                                    std::optional<TopologyVersion> last_version) {
+  return append_activations({}, last_version, limit, first_snapshot_id);
 }
 
 Future<std::vector<TopologyRecord>> NetworkLoader::append_activations(std::vector<TopologyRecord> records,

@@ -51,12 +51,16 @@ class NetworkLoader {
   Future<PlannerSources> load_planner_sources(const TopologyRecord& record, bool includes_parts);
   // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
   // entries, or with the model of `first_snapshot_id`, or where a restored backup lacked a version. An activation that
-  // it lacked has no request_id, author or time, and a later base_layout of its model.
-  Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
+  // it lacked has no request_id, author or time, and a later base_layout of its model. The first is the model of
+  // `last_version`, or the newest.
+  Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0,
+                                                       std::optional<TopologyVersion> last_version = std::nullopt);
   // The initial model has an empty one.
   Future<std::shared_ptr<const ModelActivation>> load_activation(const TopologyRecord& record);
-  // Returns the mapping from the model of `source_version` to that of `record`. Releases up to 0.4.0 stored none, so
-  // each of their activations in between takes the time to parse and match two files.
+  // Returns a history of the model of `record` that begins with the model of `first_version`, or earlier. Releases up
+  // to 0.4.0 stored none, so each of their activations in between takes the time to parse and match two files, once.
+  Future<ModelHistory> load_history(TopologyVersion first_version, const TopologyRecord& record);
+  // Returns the mapping from the model of `source_version` to that of `record`, by load_history.
   Future<grid::ElementMapping> load_mapping(TopologyVersion source_version, const TopologyRecord& record);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   // Returns a version up to that of `record`, and its states. That is its checkpoint if that is available, or else the
@@ -64,7 +68,9 @@ class NetworkLoader {
   Future<std::pair<TopologyVersion, StateCheckpoint>> load_start_state(const TopologyRecord& record);
 
  private:
-  Future<grid::ElementMapping> match_model_files(const TopologyRecord& previous, const TopologyRecord& next);
+  // `history` is that of `previous`. Returns that of `next`.
+  Future<ModelHistory> match_model_files(const TopologyRecord& previous, const TopologyRecord& next,
+                                         const ModelHistory& history);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,
                                                          SnapshotId first_snapshot_id);
@@ -76,7 +82,7 @@ class NetworkLoader {
   BlobLoader<ModelActivation> activations_;
   BlobLoader<StateCheckpoint> checkpoints_;
   // The results of match_model_files, by the next model's version.
-  std::map<TopologyVersion, grid::ElementMapping> matched_mappings_;
+  std::map<TopologyVersion, ModelHistory> matched_histories_;
 };
 
 }  // namespace gridse::protocol

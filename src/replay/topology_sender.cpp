@@ -40,7 +40,7 @@ std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::st
   return changes;
 }
 
-grid::TopologyChange TopologySender::parse_own_elements(const nlohmann::json& update) const {
+grid::TopologyChange TopologySender::parse_own_elements(const nlohmann::json& update) {
   grid::TopologyChange change;
   for (const auto& [component, elements] : update.items()) {
     for (const nlohmann::json& element : elements) {
@@ -51,7 +51,7 @@ grid::TopologyChange TopologySender::parse_own_elements(const nlohmann::json& up
   return change;
 }
 
-grid::TopologyChange TopologySender::parse_logged_update(std::string_view json) const {
+grid::TopologyChange TopologySender::parse_logged_update(std::string_view json) {
   try {
     return grid::parse_topology_change(json, network_, index_);
   } catch (const InputError& error) {
@@ -61,13 +61,21 @@ grid::TopologyChange TopologySender::parse_logged_update(std::string_view json) 
   }
 }
 
-void TopologySender::report_mismatch(std::string_view message) const {
+void TopologySender::report_mismatch(std::string_view message) {
+  // A later entry of the log may replace the model of that change.
+  if (is_reading_past_changes_ && !has_model_changed_) {
+    if (!log_mismatch_) log_mismatch_ = message;
+    return;
+  }
   if (!has_model_changed_) throw InputError("{}", message);
   fmt::print(stderr, "warning: {}\n", message);
 }
 
 bool TopologySender::record_log_page(std::string_view json) {
+  is_reading_past_changes_ = true;
   const std::vector<LoggedChange> entries = parse_log_page(json);
+  is_reading_past_changes_ = false;
+  if (entries.empty() && log_mismatch_ && !has_model_changed_) throw InputError("{}", *log_mismatch_);
   for (const LoggedChange& entry : entries) tracker_.record_change(entry.change);
   return !entries.empty();
 }

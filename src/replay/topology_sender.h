@@ -45,9 +45,9 @@ class TopologySender {
 
   std::vector<LoggedChange> parse_log_page(std::string_view json);
   // Omits the elements of other parts.
-  [[nodiscard]] grid::TopologyChange parse_own_elements(const nlohmann::json& update) const;
-  [[nodiscard]] grid::TopologyChange parse_logged_update(std::string_view json) const;
-  void report_mismatch(std::string_view message) const;
+  [[nodiscard]] grid::TopologyChange parse_own_elements(const nlohmann::json& update);
+  [[nodiscard]] grid::TopologyChange parse_logged_update(std::string_view json);
+  void report_mismatch(std::string_view message);
   [[nodiscard]] bool is_foreign(Id id) const { return switched_ids_ && !switched_ids_->contains(id); }
   void send_first_request();
 
@@ -59,6 +59,9 @@ class TopologySender {
   grid::TopologyChange overrides_;
   std::int64_t last_recorded_version_ = 0;
   bool has_model_changed_ = false;
+  bool is_reading_past_changes_ = false;
+  // The error of the first past change that does not fit the replayed network.
+  std::optional<std::string> log_mismatch_;
   std::string model_member_;
   std::string request_id_prefix_;  // unique to this process
   std::deque<net::SharedBytes> request_bodies_;

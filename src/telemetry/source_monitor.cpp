@@ -62,6 +62,9 @@ void SourceMonitor::add_point(Index index, std::int64_t time_ms, int address_lim
     auto& entry = doubt->cause == kOverriddenCause ? *source.add_overridden_switches() : *source.add_unknown_switches();
     entry.set_address(format_address());
     entry.set_element_id(point.element_id);
+    for (const SwitchAttribute& attribute : point.attributes) {
+      if (attribute.index != kTapAttribute) entry.add_terminals(attribute.index + 1U);
+    }
     entry.set_cause(std::string(doubt->cause));
     if (doubt->reported_value) entry.set_reported_value(*doubt->reported_value);
   }

@@ -38,7 +38,7 @@ export interface Estimate {
   snapshot_id: number;
   topology_version: number;
   missing_streams: string[];
-  buses: BusTable & { zone_id: Int32Array; ungrounded?: Uint8Array };
+  buses: BusTable & { zone_id: Int32Array; ungrounded?: Uint8Array; u_min_pu?: Float64Array };
   phases?: PhaseTable;
   zones: ZoneTable;
 }
@@ -74,7 +74,6 @@ export interface RejectedState {
 export interface BusHistory {
   history: {
     snapshot_id: Float64Array;
-    topology_version: Float64Array;
     suspect: Uint8Array;
     status: string[];
     u_pu: Float64Array;
@@ -83,16 +82,9 @@ export interface BusHistory {
   phases?: Omit<PhaseTable, "bus_id"> & { snapshot_id: Float64Array };
 }
 
-type AggregateRows = Record<"start_time_ms" | "u_mean_pu" | "u_min_pu" | "u_max_pu", Float64Array> & {
-  suspect_count: Int32Array;
-  duration_ms: Int32Array;
-};
-
-/** Has only the table that was requested. */
-export interface Aggregates {
-  aggregates: AggregateRows;
-  phases?: AggregateRows & { phase: Int32Array };
-}
+/** The aggregates' table `phases` or `service_voltages`. */
+export type AggregateRows = Record<"start_time_ms" | "u_mean_pu" | "u_min_pu" | "u_max_pu", Float64Array> &
+  Record<"phase" | "suspect_count" | "duration_ms", Int32Array> & { is_line_voltage?: Uint8Array };
 
 /** A power-grid-model element in object form, or an update of one. */
 export type Attributes = Record<string, number>;
@@ -105,6 +97,10 @@ export interface TopologyChange {
   model_version: number;
   effective_snapshot_id: number;
   update: Update;
+  /** The elements whose overrides it has ended. */
+  release?: number[];
+  /** Only if a telemetry source has reported the update. */
+  report?: object;
   request_id?: string;
   author?: string;
   calibration_version?: number;
@@ -129,7 +125,14 @@ export interface Study {
   assumptions: string[];
   unknown_bus_count: number;
   /** The worst of each kind is first. */
-  violations: { kind: Alarm["kind"]; element_id: number; value: number; base_value: number | null; limit: number }[];
+  violations: {
+    kind: Alarm["kind"];
+    element_id: number;
+    phase: number | null;
+    value: number;
+    base_value: number | null;
+    limit: number;
+  }[];
   possible_violation_count: number;
 }
 
@@ -151,6 +154,7 @@ export interface NetworkDataset {
   data: Record<string, number[][]>;
   gridse: {
     names?: Record<number, string>;
+    external_ids?: Record<number, string>;
     coordinates?: Record<number, [number, number]>;
     excluded_sensors?: number[];
   };
@@ -178,6 +182,8 @@ export interface SessionDescription {
 export interface SwitchDoubt {
   id: number;
   address: string;
+  /** Those whose status the point sets, from 1. A tap has none. */
+  terminals: number[];
   cause: string;
   reported_value: number | null;
 }

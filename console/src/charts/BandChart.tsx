@@ -75,6 +75,19 @@ function drawBackground(chart: uPlot, { backgroundLines = [], suspectX = [] }: P
   );
 }
 
+function formatXValue(xLabel: string, x: number): string {
+  return xLabel === "Date" ? formatShortDate(x) : xLabel === "Time" ? formatTime(x) : String(x);
+}
+
+/** The text alternative of the chart. */
+function describeSeries({ xLabel, x, voltages }: Props): string {
+  const values = voltages.filter(Number.isFinite);
+  const [first, last, lowest, highest] = [values[0], values.at(-1), ...extent(values)].map(formatPerUnit);
+  const hasFinalGap = voltages.length > 0 && !Number.isFinite(voltages.at(-1));
+  const gap = hasFinalGap ? `, then a gap until ${formatXValue(xLabel, x[voltages.length - 1])}` : "";
+  return `From ${first} to ${last} pu${gap}; lowest ${lowest}, highest ${highest}`;
+}
+
 function buildOptions(getProps: () => Props): uPlot.Options {
   const { xLabel, legend } = getProps();
   const isTime = xLabel === "Time" || xLabel === "Date";
@@ -92,7 +105,7 @@ function buildOptions(getProps: () => Props): uPlot.Options {
       ? `${formatPerUnit(voltage)}, ${bounds[index].map(formatPerUnit).join(" to ")}`
       : `${formatPerUnit(voltage)} ± ${formatPerUnit(BAND_SIGMA_COUNT * sigmas[index])}`;
   };
-  const formatX = (x: number) => (xLabel === "Date" ? formatShortDate(x) : isTime ? formatTime(x) : String(x));
+  const formatX = (x: number) => formatXValue(xLabel, x);
   const bandEdge = { width: 0, points: { show: false }, class: "band-edge" };
   const computeRange = (_: uPlot, min: number | null, max: number | null) => {
     const background = getProps().backgroundLines?.flat() ?? [];
@@ -165,5 +178,6 @@ export function BandChart(props: Props) {
   useLayoutEffect(() => chart.current?.setData(buildData(props)), [props]);
 
   const valueCount = props.voltages.filter(Number.isFinite).length;
-  return <div ref={container} class="chart" role="img" aria-label={`Chart of ${valueCount} voltages`} />;
+  const label = `Chart of ${valueCount} voltages`;
+  return <div ref={container} class="chart" role="img" aria-label={label} aria-description={describeSeries(props)} />;
 }

@@ -1,83 +1,27 @@
 import { signal } from "@preact/signals";
-import { group, range } from "d3-array";
+import type { ComponentChildren } from "preact";
 import { useRef } from "preact/hooks";
-import { getColumns } from "../api/columns";
-import type { BusHistory } from "../api/types";
 import { formatCount } from "../format";
 import { getBusName } from "../grid/network";
-import { formatPhase, getVoltage, type Voltage } from "../grid/phases";
-import { isVoltageStatus } from "../grid/snapshot";
+import { formatPhase, listPhases } from "../grid/phases";
+import type { Qualifier } from "../grid/snapshot";
 import { type BusProps, ConditionSymbol, Placeholder, Section } from "../shell/widgets";
 import { newestOutcome, periodMs } from "../state/live";
-import { pausedId } from "../state/selection";
+import { useResource } from "../state/resource";
+import { getSelectedPhase, pausedId, selectedPhase } from "../state/selection";
 import { useSnapshotResource } from "../state/snapshotResource";
 import { BandChart } from "./BandChart";
-import { LongTrend } from "./LongTrend";
+import { buildTrend, type TrendQuery, type TrendRange } from "./trend";
+import { loadIntervalRows, loadSnapshotRows, type SnapshotRows } from "./trendRows";
 
 const SNAPSHOT_COUNTS = [150, 450, 1800];
 const DAY_COUNTS = [1, 7, 365];
 const DAY_MS = 86_400_000;
-const MARKED_STATUSES = ["inferred", "stale", "unobservable", "deenergized"] as const;
+const RELOAD_INTERVAL_MS = 60_000;
 
-interface Sample {
-  snapshotId: number;
-  status: string;
-  isSuspect: boolean;
-  voltage: number;
-  sigma: number;
-  phases: { phase: number; voltage: number; lineVoltage: number; sigma: number }[];
-}
-
-function selectValue(sample: Sample, { phase, isBetweenPhases }: Voltage): { voltage: number; sigma: number } {
-  const entry = sample.phases.find((candidate) => candidate.phase === phase);
-  if (!entry) return sample;
-  return isBetweenPhases ? { voltage: entry.lineVoltage, sigma: Number.NaN } : entry;
-}
-
-interface Trend {
-  busId: number;
-  fromId: number;
-  samples: Sample[];
-}
-
-/** Requests only the snapshots after those that `previous` has of the range. */
-async function loadTrend(
-  modelVersion: number,
-  busId: number,
-  fromId: number,
-  toId: number,
-  previous?: Trend,
-): Promise<Trend> {
-  const isReusable = previous?.busId === busId && previous.fromId <= fromId;
-  const samples = isReusable
-    ? previous.samples.filter(({ snapshotId }) => snapshotId >= fromId && snapshotId <= toId)
-    : [];
-  const firstMissingId = samples.length > 0 ? samples[samples.length - 1].snapshotId + periodMs.value : fromId;
-  if (firstMissingId <= toId) {
-    const { history, phases } = await getColumns<BusHistory>(
-      `buses/${busId}/history?from=${firstMissingId}&to=${toId}&suspect=true`,
-    );
-    const phaseRows = group(range(phases?.phase.length ?? 0), (row) => phases?.snapshot_id[row]);
-    for (const [row, snapshotId] of history.snapshot_id.entries()) {
-      samples.push({
-        snapshotId,
-        // An earlier model may have given the ID to another bus.
-        status: history.topology_version[row] < modelVersion ? "absent" : history.status[row],
-        isSuspect: Boolean(history.suspect[row]),
-        voltage: history.u_pu[row],
-        sigma: history.u_sigma_pu[row],
-        phases: phases
-          ? (phaseRows.get(snapshotId) ?? []).map((index) => ({
-              phase: phases.phase[index],
-              voltage: phases.u_pu[index],
-              lineVoltage: phases.u_line_pu[index],
-              sigma: phases.u_sigma_pu[index],
-            }))
-          : [],
-      });
-    }
-  }
-  return { busId, fromId, samples };
+interface TrendProps extends BusProps {
+  query: TrendQuery;
+  range: TrendRange;
 }
 
 /** A positive value counts snapshots, and a negative one days. It outlasts a skipped snapshot, which has no trend. */
@@ -103,72 +47,96 @@ function DurationSelector() {
   );
 }
 
-function SnapshotTrend({ model, snapshot, bus }: BusProps) {
-  const snapshotCount = selectedDuration.value;
-  const previous = useRef<Trend>();
-  const busId = model.buses[bus].id;
-  const toId = ((pausedId.value === undefined && newestOutcome.value) || snapshot).snapshot_id;
-  const fromId = toId - snapshotCount * periodMs.value;
-  const trend = useSnapshotResource(
-    () => loadTrend(model.version, busId, fromId, toId, previous.current),
-    `${busId}/${snapshotCount}`,
-    toId,
+function PhaseSelector({ snapshot, bus, query }: TrendProps) {
+  const selectPhase = (event: { currentTarget: HTMLSelectElement }) => {
+    selectedPhase.value = { bus, phase: Number(event.currentTarget.value) };
+  };
+  return (
+    <select aria-label="Phase" value={query.phase} onChange={selectPhase}>
+      {listPhases(snapshot, bus).map((phase) => (
+        <option key={phase} value={phase}>
+          Phase {formatPhase(phase, query.isBetweenPhases)}
+        </option>
+      ))}
+    </select>
   );
-  previous.current = trend.value ?? previous.current;
-  // An estimate after the displayed one may be of a later model, which may have given the ID to another bus.
-  const samples = trend.value?.samples.map((sample) =>
-    sample.snapshotId > snapshot.snapshot_id ? { ...sample, status: "absent" } : sample,
-  );
-  const suspectIds =
-    samples?.flatMap(({ snapshotId, status, isSuspect }) => (isSuspect && isVoltageStatus(status) ? snapshotId : [])) ??
-    [];
-  const conditions = [
-    ...MARKED_STATUSES.filter((status) => samples?.some((sample) => sample.status === status)),
-    ...(suspectIds.length > 0 ? (["suspect"] as const) : []),
-  ];
-  const worst = getVoltage(snapshot, bus);
+}
+
+function TrendSection(props: TrendProps & { conditions?: Qualifier[]; ageNote?: string; children: ComponentChildren }) {
+  const { model, bus, query, conditions = [], ageNote, children } = props;
   const note = (
     <>
-      {trend.ageNote && <span>{trend.ageNote}</span>}
-      {worst.phase && <span>Phase {formatPhase(worst.phase, worst.isBetweenPhases)}</span>}
+      {ageNote && <span>{ageNote}</span>}
       <span>{conditions.length > 0 ? "At times" : getBusName(model, bus)}</span>
       {conditions.map((condition) => (
         <ConditionSymbol key={condition} condition={condition} />
       ))}
+      {query.phase > 0 && <PhaseSelector {...props} />}
       <DurationSelector />
     </>
   );
   return (
     <Section title="Trend" note={note}>
-      {samples ? (
-        <BandChart
-          xLabel="Time"
-          x={samples.map(({ snapshotId }) => snapshotId)}
-          voltages={samples.map((sample) =>
-            isVoltageStatus(sample.status) ? selectValue(sample, worst).voltage : Number.NaN,
-          )}
-          sigmas={samples.map((sample) => selectValue(sample, worst).sigma)}
-          suspectX={suspectIds}
-        />
-      ) : (
-        <Placeholder error={trend.error} />
-      )}
+      {children}
     </Section>
   );
 }
 
-export function BusTrend(props: BusProps) {
-  if (selectedDuration.value > 0) return <SnapshotTrend {...props} />;
-  const { phase } = getVoltage(props.snapshot, props.bus);
-  const note = (
-    <>
-      <span>{phase ? `Phase ${formatPhase(phase, false)}` : getBusName(props.model, props.bus)}</span>
-      <DurationSelector />
-    </>
+function SnapshotTrend(props: TrendProps) {
+  const { query, range } = props;
+  const snapshotCount = selectedDuration.value;
+  const previous = useRef<SnapshotRows>();
+  const { value, error, ageNote } = useSnapshotResource(
+    () => loadSnapshotRows(query, range.lastMs - snapshotCount * periodMs.value, range.lastMs, previous.current),
+    `${query.busId}/${query.isBetweenPhases}/${snapshotCount}`,
+    range.lastMs,
   );
+  previous.current = value ?? previous.current;
+  const trend = value && buildTrend(value.rows, query.phase, range);
   return (
-    <Section title="Trend" note={note}>
-      <LongTrend {...props} durationMs={-selectedDuration.value * DAY_MS} phase={phase} />
-    </Section>
+    <TrendSection {...props} conditions={trend?.conditions} ageNote={ageNote}>
+      {trend ? <BandChart xLabel="Time" {...trend} bounds={undefined} /> : <Placeholder error={error} />}
+    </TrendSection>
   );
+}
+
+function IntervalTrend(props: TrendProps) {
+  const { query, range } = props;
+  const durationMs = -selectedDuration.value * DAY_MS;
+  const { value, error } = useResource(
+    () => loadIntervalRows(query, range.lastMs - durationMs, range.lastMs),
+    `${query.busId}/${query.isBetweenPhases}/${durationMs}/${pausedId.value}`,
+    Math.floor(range.lastMs / RELOAD_INTERVAL_MS),
+  );
+  // The snapshots between the displayed one and the end of the axis were skipped, so an interval may include them.
+  const displayedEndMs = pausedId.value === undefined ? Number.POSITIVE_INFINITY : range.displayedEndMs;
+  const trend = value && buildTrend(value, query.phase, { ...range, displayedEndMs });
+  const legend = `Mean, range${trend?.conditions.includes("suspect") ? ", at times suspect" : ""}`;
+  return (
+    <TrendSection {...props} conditions={trend?.conditions}>
+      {!trend ? (
+        <Placeholder error={error} />
+      ) : value.length === 0 ? (
+        <p class="message">No complete interval has this voltage yet.</p>
+      ) : (
+        <BandChart key={legend} xLabel="Date" legend={legend} {...trend} suspectX={[]} />
+      )}
+    </TrendSection>
+  );
+}
+
+export function BusTrend(props: BusProps) {
+  const { model, snapshot, bus } = props;
+  const query = {
+    modelVersion: model.version,
+    busId: model.buses[bus].id,
+    phase: getSelectedPhase(snapshot, bus) ?? 0,
+    isBetweenPhases: Boolean(snapshot.buses.ungrounded?.[bus]),
+  };
+  const range = {
+    displayedEndMs: snapshot.snapshot_id + periodMs.value,
+    lastMs: ((pausedId.value === undefined && newestOutcome.value) || snapshot).snapshot_id,
+  };
+  const Trend = selectedDuration.value > 0 ? SnapshotTrend : IntervalTrend;
+  return <Trend {...props} query={query} range={range} />;
 }

@@ -1,7 +1,7 @@
 // Breadth-first spanning forests of buses.
 
 import { range } from "d3-array";
-import { listNeighbors, type Network } from "./network";
+import { isBranch, listNeighbors, type Network } from "./network";
 import type { Topology } from "./topology";
 
 export interface TreeNode {
@@ -12,6 +12,9 @@ export interface TreeNode {
 
 /** Tree nodes by bus. A parent precedes its children. */
 export type Forest = Map<number, TreeNode>;
+
+const listSources = (network: Network, bus: number) =>
+  network.elementsByBus[bus].filter(({ component }) => component === "source");
 
 /** Adds those `roots` that `forest` lacks, and every new bus that is reachable from them. */
 export function extendForest(forest: Forest, roots: number[], getNeighbors: (bus: number) => number[]): Forest {
@@ -36,7 +39,7 @@ export function extendForest(forest: Forest, roots: number[], getNeighbors: (bus
 export function buildSupplyForest(network: Network, topology: Topology, feederIds: (number | undefined)[]): Forest {
   const buses = range(network.buses.length);
   const getNeighbors = (bus: number) => listNeighbors(network, bus, (branch) => topology.listConnectedBuses(branch));
-  const sources = buses.filter((bus) => network.elementsByBus[bus].some(({ component }) => component === "source"));
+  const sources = buses.filter((bus) => listSources(network, bus).length > 0);
   const enteredBuses: Forest = new Map();
   const enterFeeder = (bus: number) => {
     if (enteredBuses.has(bus)) return false;
@@ -64,7 +67,12 @@ export function buildFeederForest(
   const getNeighbors = (bus: number) =>
     listNeighbors(network, bus, (branch) => topology.listConnectedBuses(branch)).filter(isMember);
   const head = network.hasFixedFeeders ? undefined : network.elements.get(feederId);
+  // A feeder that contains its source has the ID of any of its buses.
+  const headBuses = head && isBranch(head) ? head.buses.filter(isMember) : [];
+  const sourceBuses = [...members].filter((bus) =>
+    listSources(network, bus).some((source) => topology.isInService(source)),
+  );
   const forest: Forest = new Map();
-  for (const root of [...(head?.buses.filter(isMember) ?? []), ...members]) extendForest(forest, [root], getNeighbors);
+  for (const root of [...sourceBuses, ...headBuses, ...members]) extendForest(forest, [root], getNeighbors);
   return forest;
 }

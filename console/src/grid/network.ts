@@ -20,6 +20,7 @@ export interface Network {
   /** The branches, appliances and sensors at each bus. */
   elementsByBus: Element[][];
   names: Record<number, string | undefined>;
+  externalIds: Record<number, string | undefined>;
   coordinates: (Point | undefined)[];
   /** Whether the model defines the feeders, whose IDs are then unrelated to element IDs. */
   hasFixedFeeders: boolean;
@@ -78,6 +79,7 @@ export function buildNetwork(dataset: NetworkDataset): Network {
     branches: allElements.filter(isBranch),
     elementsByBus,
     names: dataset.gridse.names ?? {},
+    externalIds: dataset.gridse.external_ids ?? {},
     coordinates,
     hasFixedFeeders: "feeders" in dataset.gridse,
   };
@@ -100,8 +102,17 @@ export function getElementName(network: Network, id: number): string {
   return network.names[id] ?? `${element ? describeComponent(element) : "element"} ${id}`;
 }
 
+/** Returns the bus of `network` with the external ID of `previous`'s bus `id`, or else its name, or else its ID. */
+export function findSameBus(previous: Network, id: number, network: Network): number | undefined {
+  const matchLabel = (key: "externalIds" | "names") =>
+    previous[key][id] ? network.buses.filter((bus) => network[key][bus.id] === previous[key][id]) : [];
+  const isSameId = (bus: Element) => bus.id === id && network.names[id] === previous.names[id];
+  const candidates = [matchLabel("externalIds"), matchLabel("names"), network.buses.filter(isSameId)];
+  return candidates.find((buses) => buses.length === 1)?.[0].buses[0];
+}
+
 export const getBusName = (network: Network, bus: number) => getElementName(network, network.buses[bus].id);
 
 /** An automatically drawn feeder has the ID, and so the name, of its head branch. */
-export const getFeederName = (network: Network, feederId: number) =>
+export const getFeederName = (network: Pick<Network, "names" | "hasFixedFeeders">, feederId: number) =>
   (network.hasFixedFeeders ? undefined : network.names[feederId]) ?? `feeder ${feederId}`;

@@ -26,10 +26,35 @@ export function listPhaseRows({ bus_id }: PhaseTable, busId: number): number[] {
   return range(bisectLeft(bus_id, busId), bisectLeft(bus_id, busId + 1));
 }
 
+type PhaseColumns = Omit<PhaseTable, "bus_id">;
+
+/** Returns the row of the phase after that of `row` at the same bus, if the bus has it. */
+function findNextPhaseRow(phases: PhaseColumns, keys: ArrayLike<number>, row: number): number | undefined {
+  const nextPhase = (phases.phase[row] % 3) + 1;
+  const next = nextPhase === 1 ? row - (phases.phase[row - 1] === 1 ? 1 : 2) : row + 1;
+  return keys[next] === keys[row] && phases.phase[next] === nextPhase ? next : undefined;
+}
+
+/** Returns the status and the value of a phase, or of the voltage to the next. `keys` identifies each row's bus. */
+export function readPhaseRow(phases: PhaseColumns, keys: ArrayLike<number>, row: number, isBetweenPhases: boolean) {
+  const isDeenergized =
+    phases.status[row] === "deenergized" ||
+    (isBetweenPhases && phases.status[findNextPhaseRow(phases, keys, row) ?? row] === "deenergized");
+  return {
+    status: isDeenergized ? "deenergized" : phases.status[row],
+    magnitude: isDeenergized ? Number.NaN : (isBetweenPhases ? phases.u_line_pu : phases.u_pu)[row],
+    sigma: isBetweenPhases ? Number.NaN : phases.u_sigma_pu[row],
+  } as const;
+}
+
+/** A de-energized phase has no rank, and neither has a neutral, which the bus's own minimum omits. */
 export function findExtremeVoltages({ buses, phases }: Estimate): ExtremeVoltages {
   const createColumns = () =>
     phases
-      ? { magnitudes: buses.u_pu.slice(), rows: new Int32Array(buses.id.length).fill(-1) }
+      ? {
+          magnitudes: buses.u_pu.map((mean, bus) => (buses.u_min_pu?.[bus] === 0 ? Number.NaN : mean)),
+          rows: new Int32Array(buses.id.length).fill(-1),
+        }
       : { magnitudes: buses.u_pu };
   const extremes: ExtremeVoltages = { lowest: createColumns(), highest: createColumns(), worst: createColumns() };
   const offerRow = (extreme: Extreme, bus: number, row: number, magnitude: number, getRank: (u: number) => number) => {
@@ -40,8 +65,9 @@ export function findExtremeVoltages({ buses, phases }: Estimate): ExtremeVoltage
   };
   for (let row = 0, bus = 0; phases && row < phases.bus_id.length; row++) {
     while (buses.id[bus] < phases.bus_id[row]) bus++;
-    const magnitude = (buses.ungrounded?.[bus] ? phases.u_line_pu : phases.u_pu)[row];
-    if (Number.isNaN(magnitude)) continue;
+    const isBetweenPhases = Boolean(buses.ungrounded?.[bus]);
+    const { magnitude } = readPhaseRow(phases, phases.bus_id, row, isBetweenPhases);
+    if (Number.isNaN(magnitude) || (!isBetweenPhases && magnitude < (buses.u_min_pu?.[bus] ?? 0))) continue;
     offerRow("lowest", bus, row, magnitude, (u) => -u);
     offerRow("highest", bus, row, magnitude, (u) => u);
     offerRow("worst", bus, row, magnitude, (u) => Math.abs(u - 1));
@@ -58,7 +84,20 @@ export function getVoltage(
   const { magnitudes, rows } = extremes[extreme];
   const row = rows?.[bus] ?? -1;
   if (!phases || row < 0) return { magnitude: magnitudes[bus], sigma: buses.u_sigma_pu[bus] };
+  return getRowVoltage(buses, phases, bus, row);
+}
+
+export function getRowVoltage(buses: Estimate["buses"], phases: PhaseTable, bus: number, row: number): Voltage {
   const isBetweenPhases = Boolean(buses.ungrounded?.[bus]);
-  const sigma = isBetweenPhases ? Number.NaN : phases.u_sigma_pu[row];
-  return { magnitude: magnitudes[bus], sigma, phase: phases.phase[row], isBetweenPhases };
+  return { ...readPhaseRow(phases, phases.bus_id, row, isBetweenPhases), phase: phases.phase[row], isBetweenPhases };
+}
+
+/** Returns none for a balanced estimate. */
+export function listPhases({ buses, phases }: Estimate, bus: number): number[] {
+  return phases ? listPhaseRows(phases, buses.id[bus]).map((row) => phases.phase[row]) : [];
+}
+
+export function hasDeenergizedPhase({ buses, phases }: Estimate, bus: number): boolean {
+  if (!phases || buses.u_min_pu?.[bus] !== 0) return false;
+  return listPhaseRows(phases, buses.id[bus]).some((row) => phases.status[row] === "deenergized");
 }

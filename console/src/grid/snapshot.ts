@@ -2,7 +2,7 @@
 
 import { range } from "d3-array";
 import type { Estimate, RejectedReading, Skip } from "../api/types";
-import { type ExtremeVoltages, findExtremeVoltages } from "./phases";
+import { type ExtremeVoltages, findExtremeVoltages, hasDeenergizedPhase } from "./phases";
 
 /** The reasons for which a bus has no trustworthy operating voltage. */
 export const CONDITIONS = ["stale", "unobservable", "suspect", "deenergized"] as const;
@@ -14,6 +14,7 @@ export interface Snapshot extends Estimate {
   rejected: RejectedReading[];
   /** For each bus, its row in `zones`. */
   zoneByBus: Int32Array;
+  /** A bus with one de-energized phase is among the de-energized ones, and may have another condition too. */
   busesByCondition: Record<Qualifier, number[]>;
   extremes: ExtremeVoltages;
 }
@@ -49,6 +50,8 @@ export function buildSnapshot(estimate: Estimate, rejected: RejectedReading[]): 
   for (const bus of estimate.buses.id.keys()) {
     const condition = getCondition(snapshot, bus);
     if (condition) snapshot.busesByCondition[condition].push(bus);
+    if (condition !== "deenergized" && hasDeenergizedPhase(snapshot, bus))
+      snapshot.busesByCondition.deenergized.push(bus);
     if (isInferred(snapshot, bus)) snapshot.busesByCondition.inferred.push(bus);
   }
   return snapshot;
@@ -58,6 +61,6 @@ export function buildSnapshot(estimate: Estimate, rejected: RejectedReading[]): 
 export function sortBusesByVoltage(snapshot: Snapshot, extreme: "lowest" | "highest"): number[] {
   const { magnitudes } = snapshot.extremes[extreme];
   return range(magnitudes.length)
-    .filter((bus) => hasVoltage(snapshot, bus))
+    .filter((bus) => hasVoltage(snapshot, bus) && !Number.isNaN(magnitudes[bus]))
     .sort((a, b) => magnitudes[a] - magnitudes[b]);
 }

@@ -3,11 +3,12 @@ import { formatAlarmValue, formatDay, formatLabel, formatTime, formatTimeNear } 
 import { getFeederName } from "../grid/network";
 import { type Column, ConditionLabel, ElementLink, Table } from "../shell/widgets";
 import { acknowledgeAlarm, acknowledgements, alarmList } from "../state/alarms";
+import { type ModelNames, useEarlierNames } from "../state/earlierModels";
 import { type Model, readOnlyReason } from "../state/session";
 
 const formatKind = ({ kind, phase }: Alarm) => formatLabel(kind) + (phase ? `, phase ${"abc"[phase - 1]}` : "");
 
-export const describeAlarm = (model: Model, alarm: Alarm) =>
+export const describeAlarm = (model: ModelNames, alarm: Alarm) =>
   `${formatKind(alarm)}, ${getFeederName(model, alarm.feeder_id)}`;
 
 function renderValue(alarm: Alarm, isLog: boolean) {
@@ -16,12 +17,11 @@ function renderValue(alarm: Alarm, isLog: boolean) {
   const value = isOpening ? "Probable" : formatAlarmValue(alarm.kind, showsPeak ? alarm.peak_value : alarm.value);
   const lacksData = alarm.data_missing && !showsPeak;
   const isValueOld = alarm.observed_snapshot_id < (alarmList.value.value?.complete_snapshot_id ?? 0);
-  const cause = alarm.probable_cause && `Only sensor ${alarm.probable_cause.element_id} shows it, and may be faulty`;
   return (
     <>
       {showsPeak && !isOpening && "Peak "}
       {lacksData && isValueOld ? <span class="badge">No data</span> : value}
-      <div class="detail" title={cause ?? undefined}>
+      <div class="detail">
         {isOpening ? "no supply" : `limit ${formatAlarmValue(alarm.kind, alarm.limit)}`}
         {alarm.unconfirmed && "\nUnconfirmed"}
         {lacksData && !isValueOld && "\nSome data missing"}
@@ -67,14 +67,25 @@ interface AlarmTableProps {
 }
 
 export function AlarmTable({ model, rows, emptyText, isLog = false }: AlarmTableProps) {
+  const findEarlierNames = useEarlierNames(model, rows);
+  const renderElement = (alarm: Alarm, id: number) => {
+    const earlier = findEarlierNames(alarm);
+    const isActive = !earlier || (earlier.names[id] !== undefined && earlier.names[id] === model.names[id]);
+    return isActive ? <ElementLink model={model} id={id} /> : (earlier.names[id] ?? `ID ${id} of an earlier model`);
+  };
   const renderSubject = (alarm: Alarm) => (
-    <div title={describeAlarm(model, alarm)}>
+    <div title={describeAlarm(findEarlierNames(alarm) ?? model, alarm)}>
       <div>{formatKind(alarm)}</div>
-      <div>{getFeederName(model, alarm.feeder_id)}</div>
+      <div>{getFeederName(findEarlierNames(alarm) ?? model, alarm.feeder_id)}</div>
       <div class="detail">
-        <ElementLink model={model} id={alarm.element_id} />
+        {renderElement(alarm, alarm.element_id)}
         {alarm.element_count > 1 && ` +${alarm.element_count - 1}`}
       </div>
+      {alarm.probable_cause && (
+        <div class="detail wrapped">
+          Only {renderElement(alarm, alarm.probable_cause.element_id)} shows it, and may be faulty
+        </div>
+      )}
     </div>
   );
   const columns: Column<Alarm>[] = [

@@ -17,7 +17,7 @@ export function BusesPanel({ model, snapshot }: SnapshotProps) {
   const selectRows = (buses: number[]) =>
     isOnePerFeeder ? groups(buses, (bus) => getFeederId(snapshot, bus)).map(([, members]) => members[0]) : buses;
   const makeColumns = (extreme: Extreme): Column<number>[] => [
-    { title: "Bus", renderCell: (bus) => <ElementLink model={model} id={model.buses[bus].id} /> },
+    { title: "Bus", renderCell: (bus) => <ElementLink model={model} id={model.buses[bus].id} extreme={extreme} /> },
     {
       title: "Rated",
       isRightAligned: true,

@@ -37,6 +37,8 @@ interface ChangeButtonProps {
   effect: string;
 }
 
+const hasStudy = (element: Element, attributes: Attributes) => !isSensor(element) && Object.keys(attributes).length > 0;
+
 /** Opens the dialog for setting `attributes` of `element`, or without any for releasing its overrides. */
 export function ChangeButton({ model, element, action, attributes, effect }: ChangeButtonProps) {
   const proposeChange = () => {
@@ -56,10 +58,18 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
   };
   const disabledReason =
     readOnlyReason.value ?? (pausedId.value === undefined ? undefined : "Go live to make a change");
+  const hasPreview = readOnlyReason.value && pausedId.value === undefined && hasStudy(element, attributes);
   return (
-    <button type="button" disabled={disabledReason !== undefined} title={disabledReason} onClick={proposeChange}>
-      {action}
-    </button>
+    <>
+      <button type="button" disabled={disabledReason !== undefined} title={disabledReason} onClick={proposeChange}>
+        {action}
+      </button>
+      {hasPreview && (
+        <button type="button" class="link preview" title={action} onClick={proposeChange}>
+          Preview
+        </button>
+      )}
+    </>
   );
 }
 
@@ -105,7 +115,7 @@ function ProposalDialog(props: Proposal) {
     if (change) revealElement(element.id);
   };
   const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== model.version);
-  const canConfirm = !isPending && !isOutdated && (isRelease || selectedKeys.length > 0);
+  const canConfirm = !readOnlyReason.value && !isPending && !isOutdated && (isRelease || selectedKeys.length > 0);
   return (
     <dialog ref={dialog} aria-label={title} onClose={closeDialog}>
       <h2>{title}</h2>
@@ -131,7 +141,7 @@ function ProposalDialog(props: Proposal) {
           ))}
         </>
       )}
-      {!change && !isOutdated && selectedKeys.length > 0 && !isSensor(element) && (
+      {!change && !isOutdated && hasStudy(element, selectedAttributes) && (
         <StudySummary key={JSON.stringify(update)} model={model} update={update} />
       )}
       {isPending && <p role="status">Saving…</p>}
@@ -142,7 +152,13 @@ function ProposalDialog(props: Proposal) {
           {change || error ? "Done" : "Cancel"}
         </button>
         {!change && (
-          <button type="button" class="primary" disabled={!canConfirm} onClick={confirmChange}>
+          <button
+            type="button"
+            class="primary"
+            disabled={!canConfirm}
+            title={readOnlyReason.value}
+            onClick={confirmChange}
+          >
             Confirm
           </button>
         )}

@@ -9,7 +9,7 @@ import {
   formatTapOffset,
   formatTime,
 } from "../format";
-import { describeComponent, type Element, getBusName, getFeederName } from "../grid/network";
+import { describeComponent, type Element, getBusName, getFeederName, isSensor } from "../grid/network";
 import { formatPhase } from "../grid/phases";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { useResource } from "../state/resource";
@@ -80,6 +80,12 @@ export function FindingsPanel({ model }: { model: Model }) {
         change.effective_snapshot_id > since &&
         Object.values(change.update).some((rows) => rows.some((row) => row.id === id)),
     );
+  // No topology change corrects a sensor.
+  const describeChange = (finding: Finding) => {
+    const element = model.elements.get(finding.id);
+    if (element && isSensor(element)) return listedTopology.value.isInService(element) ? "" : "Excluded";
+    return isChanged(finding) ? "Changed since it was found, so it may be corrected" : "";
+  };
   const columns: Column<Finding>[] = [
     {
       title: "Element",
@@ -95,7 +101,7 @@ export function FindingsPanel({ model }: { model: Model }) {
             {finding.normalized_residual !== null && `, ${formatFixed(finding.normalized_residual, 0)} σ`}
           </div>
           <div class="detail">{describeLocation(model, finding)}</div>
-          {isChanged(finding) && <div class="error">Changed since it was found, so it may be corrected</div>}
+          {describeChange(finding) && <div class="error">{describeChange(finding)}</div>}
         </>
       ),
     },

@@ -6,6 +6,7 @@ import { postJson } from "../api/client";
 import type { LoadTotal, Study, Update } from "../api/types";
 import { formatAlarmValue, formatCount, formatLabel, formatQuantity, formatTime } from "../format";
 import { getElementName } from "../grid/network";
+import { formatPhase } from "../grid/phases";
 import { Placeholder } from "../shell/widgets";
 import { type Resource, settleResource } from "../state/resource";
 import type { Model } from "../state/session";
@@ -22,12 +23,17 @@ function describeTotal(verb: string, { p, load_count, bus_count }: LoadTotal): s
 }
 
 function describeViolations(model: Model, { violations }: Study): string[] {
-  return groups(violations, ({ kind }) => kind).map(
-    ([kind, [worst, ...others]]) =>
+  return groups(violations, ({ kind }) => kind).map(([kind, rows]) => {
+    const [worst] = rows;
+    const otherCount = new Set(rows.map(({ element_id }) => element_id)).size - 1;
+    const [singular, plural] = kind === "overload" ? ["more branch", "more branches"] : ["more bus", "more buses"];
+    return (
       `${formatLabel(kind)}: ${formatAlarmValue(kind, worst.value)} at ${getElementName(model, worst.element_id)}` +
+      `${worst.phase ? `, phase ${formatPhase(worst.phase)}` : ""}` +
       `${worst.base_value ? ` (now ${formatAlarmValue(kind, worst.base_value)})` : ""}` +
-      `${others.length > 0 ? `, and ${others.length} more` : ""}.`,
-  );
+      `${otherCount > 0 ? `, and ${formatCount(otherCount, singular, plural)}` : ""}.`
+    );
+  });
 }
 
 function StudyResult({ model, study }: { model: Model; study: Study }) {

@@ -1,6 +1,6 @@
 import { sort } from "d3-array";
 import { useMemo, useState } from "preact/hooks";
-import type { Attributes, SwitchDoubt } from "../api/types";
+import type { Attributes, SwitchDoubt, TopologyChange } from "../api/types";
 import { formatDay, formatInteger, formatLabel, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { getTapRange } from "../grid/topology";
@@ -44,14 +44,54 @@ function describeUpdate(model: Model, element: Element, update: Attributes): str
   return parts.join(", ");
 }
 
-function describeDoubt({ cause, reported_value }: SwitchDoubt): string {
-  const summary = cause === "overridden" ? "Overridden" : `Unknown: ${formatLabel(cause).toLowerCase()}`;
-  return reported_value === null ? summary : `${summary}; the device reports ${reported_value}`;
+const isTap = ({ terminals }: SwitchDoubt) => terminals.length === 0;
+
+/** Returns a value of the doubted point in words, with its ends unless it sets all. */
+function describePointValue(model: Model, element: Element, doubt: SwitchDoubt, value: number): string {
+  if (isTap(doubt)) return `tap ${value}`;
+  const busNames = doubt.terminals.map((terminal) => getBusName(model, element.buses[terminal - 1]));
+  const ends = busNames.length < element.buses.length ? ` at ${busNames.join(" and ")}` : "";
+  return describeStatus(value).toLowerCase() + ends;
+}
+
+function describeDoubt(model: Model, element: Element, doubt: SwitchDoubt): string {
+  const { cause, reported_value } = doubt;
+  const state = cause === "overridden" ? "overridden" : `unknown: ${formatLabel(cause).toLowerCase()}`;
+  const summary = formatLabel(isTap(doubt) ? `tap ${state}` : state);
+  if (reported_value === null) return summary;
+  return `${summary}; the device reports ${describePointValue(model, element, doubt, reported_value)}`;
+}
+
+function describeRelease(model: Model, element: Element, doubts: SwitchDoubt[]): string {
+  const reports = doubts.flatMap((doubt) =>
+    doubt.reported_value === null ? [] : describePointValue(model, element, doubt, doubt.reported_value),
+  );
+  const result =
+    reports.length > 0
+      ? `The state will be: ${reports.join(", ")}.`
+      : "The state stays until the device reports another.";
+  return `${RELEASE_EFFECT} ${result}`;
+}
+
+/** Returns the logged values of the attributes that are unknown. Entering them makes them known. */
+function getUnknownAttributes(element: Element, doubts: SwitchDoubt[]): Attributes {
+  const topology = listedTopology.value;
+  const listEntries = (doubt: SwitchDoubt) =>
+    isTap(doubt)
+      ? [["tap_pos", topology.getTapPosition(element)]]
+      : doubt.terminals
+          .map((terminal) => getStatusKeys(element)[terminal - 1])
+          .map((key) => [key, topology.getAttribute(element, key)]);
+  return Object.fromEntries(doubts.filter(({ cause }) => cause !== "overridden").flatMap(listEntries));
 }
 
 /** The status describes the present, so a paused snapshot has none. */
 const listDoubts = (element: Element) =>
-  pausedId.value === undefined ? switchDoubts.value.filter(({ id }) => id === element.id) : [];
+  pausedId.value === undefined
+    ? switchDoubts.value.filter(
+        ({ id, terminals }) => id === element.id && terminals.every((terminal) => terminal <= element.buses.length),
+      )
+    : [];
 
 function TapControl({ model, element }: { model: Model; element: Element }) {
   const [lowest, highest] = getTapRange(element);
@@ -105,19 +145,39 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
       <div class="wrapped">{describeStatuses(model, element, getStatuses(element))}</div>
       {listDoubts(element).map((doubt) => (
         <div key={doubt.address} class="wrapped error" title={doubt.address}>
-          {describeDoubt(doubt)}
+          {describeDoubt(model, element, doubt)}
         </div>
       ))}
     </>
   );
-  const renderActions = (element: Element) => (
-    <>
-      {renderButtons(element)}
-      {listDoubts(element).some(({ cause }) => cause === "overridden" || cause === "unordered") && (
-        <ChangeButton model={model} element={element} action="Follow device" attributes={{}} effect={RELEASE_EFFECT} />
-      )}
-    </>
-  );
+  const renderActions = (element: Element) => {
+    const doubts = listDoubts(element);
+    const unknownAttributes = getUnknownAttributes(element, doubts);
+    const subject = { model, element };
+    return (
+      <>
+        {renderButtons(element)}
+        {Object.keys(unknownAttributes).length > 0 && (
+          <div>
+            <ChangeButton
+              {...subject}
+              action="Keep state"
+              attributes={unknownAttributes}
+              effect={`The state stays: ${describeUpdate(model, element, unknownAttributes)}. ${EFFECT}`}
+            />
+          </div>
+        )}
+        {doubts.some(({ cause }) => cause === "overridden" || cause === "unordered") && (
+          <ChangeButton
+            {...subject}
+            action="Follow device"
+            attributes={{}}
+            effect={describeRelease(model, element, doubts)}
+          />
+        )}
+      </>
+    );
+  };
   const columns: Column<Element>[] = [
     { title: "Element", renderCell: renderName },
     { title: "State", isRightAligned: true, renderCell: renderState },
@@ -144,17 +204,38 @@ function EarlierChangesButton({ version }: { version: number }) {
   );
 }
 
+interface ChangeRow {
+  change: TopologyChange;
+  id: number;
+  /** Undefined for a release. */
+  update?: Attributes;
+  /** The release that a report directly follows. */
+  release?: TopologyChange;
+}
+
+/** Returns the newest first. */
+function listChangeRows(changes: TopologyChange[]): ChangeRow[] {
+  const releases = new Map<number, TopologyChange>();
+  const listRows = (change: TopologyChange): ChangeRow[] => {
+    const updates = Object.values(change.update)
+      .flat()
+      .map((update) => ({ change, id: update.id, update, release: change.report && releases.get(update.id) }));
+    for (const { id } of updates) releases.delete(id);
+    for (const id of change.release ?? []) releases.set(id, change);
+    return [...updates, ...(change.release ?? []).map((id) => ({ change, id }))];
+  };
+  return changes.map(listRows).toReversed().flat();
+}
+
+function describeChangeRow(model: Model, { id, update, release }: ChangeRow): string {
+  if (!update) return "Released to the device";
+  const description = describeUpdate(model, model.elements.get(id) as Element, update);
+  return release ? `${description}, after the release by ${release.author}` : description;
+}
+
 function RecentChanges({ model }: { model: Model }) {
   const { changes } = listedTopology.value;
-  const rows = useMemo(
-    () =>
-      changes.toReversed().flatMap((change) =>
-        Object.values(change.update)
-          .flat()
-          .map((update) => ({ change, update })),
-      ),
-    [changes],
-  );
+  const rows = useMemo(() => listChangeRows(changes), [changes]);
   const startVersion = logStart.value.version;
   const hasEarlierChanges = startVersion > model.version;
   const startName = hasEarlierChanges ? `version ${startVersion}` : "the model's activation";
@@ -162,7 +243,7 @@ function RecentChanges({ model }: { model: Model }) {
     <Section title="Recent changes" note={`${formatInteger(rows.length)} since ${startName}`}>
       <Table
         rows={rows}
-        getKey={({ change, update }) => `${change.topology_version}/${update.id}`}
+        getKey={({ change, id }) => `${change.topology_version}/${id}`}
         columns={[
           { title: "Version", renderCell: ({ change }) => change.topology_version },
           {
@@ -178,13 +259,11 @@ function RecentChanges({ model }: { model: Model }) {
               </>
             ),
           },
-          { title: "Element", renderCell: ({ update }) => <ElementLink model={model} id={update.id} /> },
+          { title: "Element", renderCell: ({ id }) => <ElementLink model={model} id={id} /> },
           {
             title: "Change",
             isRightAligned: true,
-            renderCell: ({ update }) => (
-              <div class="wrapped">{describeUpdate(model, model.elements.get(update.id) as Element, update)}</div>
-            ),
+            renderCell: (row) => <div class="wrapped">{describeChangeRow(model, row)}</div>,
           },
         ]}
       />

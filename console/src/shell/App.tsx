@@ -4,7 +4,14 @@ import { FeederProfile } from "../charts/FeederProfile";
 import { NetworkMap } from "../map/NetworkMap";
 import { ChangeDialog } from "../panels/ChangeDialog";
 import { SidePanel } from "../panels/SidePanel";
-import { busesByVoltage, displayedSnapshot, displayMode, selectedBus } from "../state/selection";
+import {
+  busesByVoltage,
+  displayedSnapshot,
+  displayMode,
+  getSelectedPhase,
+  selectedBus,
+  selectedPhase,
+} from "../state/selection";
 import { type Model, session } from "../state/session";
 import { Banner } from "./Banner";
 import { BusCard } from "./BusCard";
@@ -32,6 +39,10 @@ function BusDetails({ model }: { model: Model }) {
 function Console({ model }: { model: Model }) {
   useSignalEffect(() => {
     selectedBus.value ??= busesByVoltage.value[0];
+    const [snapshot, bus] = [displayedSnapshot.value, selectedBus.value];
+    if (snapshot && bus !== undefined && selectedPhase.value?.bus !== bus) {
+      selectedPhase.value = { bus, phase: getSelectedPhase(snapshot, bus) };
+    }
   });
   return (
     <div class="console" data-mode={displayMode.value}>

@@ -1,7 +1,7 @@
 import type { PhaseTable } from "../api/types";
 import { formatFixed, formatLabel, formatPerUnit, formatQuantity, formatTimeNear } from "../format";
 import { getBusName, getFeederName } from "../grid/network";
-import { formatPhase, listPhaseRows } from "../grid/phases";
+import { formatPhase, listPhaseRows, readPhaseRow } from "../grid/phases";
 import { getCondition, getFeederId, hasVoltage, isInferred, isVoltageStatus } from "../grid/snapshot";
 import { type BusProps, BusVoltage, Properties } from "./widgets";
 
@@ -11,19 +11,21 @@ const formatDegrees = (angle: number) => formatFixed((angle * 180) / Math.PI, 2)
 
 function describePhases(phases: PhaseTable, busId: number, ratedVoltage: number): Record<string, string> {
   const rows = listPhaseRows(phases, busId);
+  const hasValue = (row: number) => isVoltageStatus(phases.status[row]);
   const describePhase = (row: number) =>
-    isVoltageStatus(phases.status[row])
-      ? `${formatPerUnit(phases.u_pu[row])} ± ${formatPerUnit(phases.u_sigma_pu[row])} · ${formatQuantity((phases.u_pu[row] * ratedVoltage) / Math.sqrt(3), "V")}`
+    hasValue(row)
+      ? `${formatPerUnit(phases.u_pu[row])} ± ${formatPerUnit(phases.u_sigma_pu[row])} (1σ) · ${formatQuantity((phases.u_pu[row] * ratedVoltage) / Math.sqrt(3), "V")}`
       : formatLabel(phases.status[row]);
-  const lineVoltages = rows
-    .filter((row) => !Number.isNaN(phases.u_line_pu[row]))
-    .map(
-      (row) => `${formatPhase(phases.phase[row], true)} ${formatQuantity(phases.u_line_pu[row] * ratedVoltage, "V")}`,
-    );
+  const lineVoltages = rows.flatMap((row) => {
+    const { magnitude } = readPhaseRow(phases, phases.bus_id, row, true);
+    return Number.isNaN(magnitude)
+      ? []
+      : `${formatPhase(phases.phase[row], true)} ${formatQuantity(magnitude * ratedVoltage, "V")}`;
+  });
   return {
     ...Object.fromEntries(rows.map((row) => [`Phase ${formatPhase(phases.phase[row])}`, describePhase(row)])),
     "Line to line": lineVoltages.join(", "),
-    "Angles, °": rows.map((row) => formatDegrees(phases.u_angle[row])).join(", "),
+    "Angles, °": rows.map((row) => formatDegrees(hasValue(row) ? phases.u_angle[row] : Number.NaN)).join(", "),
   };
 }
 
@@ -55,6 +57,7 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
           "Last fresh": lastFreshId ? formatTimeNear(lastFreshId, snapshot.snapshot_id) : "",
           "Held readings": formatShare(zones.held_share[zone]),
           "Load profiles": formatShare(zones.pseudo_share[zone]),
+          Ungrounded: buses.ungrounded?.[bus] ? "Only line to line counts" : "",
           ...(snapshot.phases ? describePhases(snapshot.phases, buses.id[bus], ratedVoltage) : balancedValues),
           Feeder: getFeederName(model, getFeederId(snapshot, bus)),
           "Bus ID": String(buses.id[bus]),

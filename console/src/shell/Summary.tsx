@@ -3,6 +3,7 @@
 import { max } from "d3-array";
 import type { ComponentChildren } from "preact";
 import { formatFixed, formatInteger, formatLabel } from "../format";
+import type { Extreme } from "../grid/phases";
 import { CONDITIONS } from "../grid/snapshot";
 import {
   busesByDescendingVoltage,
@@ -22,7 +23,8 @@ function Figure({ title, onClick, children }: { title: string; onClick?: () => v
   );
 }
 
-const makeFocusHandler = (buses: number[]) => (buses.length > 0 ? () => focusBuses(buses) : undefined);
+const makeFocusHandler = (buses: number[], extreme?: Extreme) =>
+  buses.length > 0 ? () => focusBuses(buses, extreme) : undefined;
 
 export function Summary() {
   const snapshot = displayedSnapshot.value;
@@ -33,7 +35,11 @@ export function Summary() {
   return (
     <section class="summary" aria-label="Summary">
       {(["lowest", "highest"] as const).map((extreme) => (
-        <Figure key={extreme} title={`${formatLabel(extreme)} voltage`} onClick={makeFocusHandler(extremes[extreme])}>
+        <Figure
+          key={extreme}
+          title={`${formatLabel(extreme)} voltage`}
+          onClick={makeFocusHandler(extremes[extreme], extreme)}
+        >
           {sortedBuses.length > 0 ? (
             <BusVoltage snapshot={snapshot} bus={extremes[extreme][0]} extreme={extreme} unit="pu" />
           ) : (

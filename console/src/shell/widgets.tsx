@@ -4,7 +4,7 @@ import { type ComponentChildren, Fragment } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { formatInteger, formatLabel, formatPerUnit } from "../format";
 import { getElementName } from "../grid/network";
-import { type Extreme, formatPhase, getVoltage } from "../grid/phases";
+import { type Extreme, formatPhase, getVoltage, hasDeenergizedPhase } from "../grid/phases";
 import { getCondition, hasVoltage, isInferred, type Qualifier, type Snapshot } from "../grid/snapshot";
 import { focusBuses, revealedElement } from "../state/selection";
 import type { Model } from "../state/session";
@@ -88,15 +88,16 @@ export function BusVoltage(props: { snapshot: Snapshot; bus: number; unit?: stri
       {formatPerUnit(voltage)} {unit && <small>{unit}</small>}{" "}
       {phase && <small title="Phase">{formatPhase(phase, isBetweenPhases)} </small>}
       {isInferred(snapshot, bus) && <ConditionSymbol condition="inferred" />}{" "}
-      {condition && <ConditionSymbol condition={condition} />}
+      {condition && <ConditionSymbol condition={condition} />}{" "}
+      {hasDeenergizedPhase(snapshot, bus) && <ConditionSymbol condition="deenergized" />}
     </span>
   );
 }
 
 /** The element's name, as a button that shows it on the map. */
-export function ElementLink({ model, id }: { model: Model; id: number }) {
+export function ElementLink({ model, id, extreme }: { model: Model; id: number; extreme?: Extreme }) {
   return (
-    <button type="button" class="link" onClick={() => focusBuses(model.elements.get(id)?.buses ?? [])}>
+    <button type="button" class="link" onClick={() => focusBuses(model.elements.get(id)?.buses ?? [], extreme)}>
       {getElementName(model, id)}
     </button>
   );

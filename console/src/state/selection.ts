@@ -1,8 +1,9 @@
 // What the operator has selected: a snapshot, a bus and a panel.
 
-import { computed, signal } from "@preact/signals";
-import type { Network } from "../grid/network";
-import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
+import { batch, computed, signal } from "@preact/signals";
+import { findSameBus, type Network } from "../grid/network";
+import { type Extreme, getVoltage, listPhases } from "../grid/phases";
+import { type Outcome, type Snapshot, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
 import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
 import { loadSelectedOutcome } from "./outcomes";
@@ -13,6 +14,8 @@ export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Findings" 
 
 export const selectedPanel = signal<PanelName>("Buses");
 export const selectedBus = signal<number | undefined>(undefined);
+/** The phase that the charts show. It stays until another bus or phase is selected. */
+export const selectedPhase = signal<{ bus: number; phase?: number } | undefined>(undefined);
 /** Each assignment zooms the map to these buses. */
 export const focusedBuses = signal<number[]>([]);
 
@@ -80,28 +83,42 @@ export function resumeLiveView(): void {
 /** What the last activation of a model did to the selection. */
 export const activationNotice = signal<string | undefined>(undefined);
 
-/** Keeps the selected bus if `network` has one with its ID and name. No earlier snapshot can stay displayed. */
+/** Keeps the selected bus if its labels identify one of `network`. No earlier snapshot can stay displayed. */
 export function transferSelection(previous: Network | undefined, network: Network): void {
   const previousBus = selectedBus.value === undefined ? undefined : previous?.buses[selectedBus.value];
-  const bus = network.buses.findIndex(({ id }) => id === previousBus?.id && network.names[id] === previous?.names[id]);
+  const bus = previous && previousBus && findSameBus(previous, previousBus.id, network);
   const effects = [
-    ...(previousBus && bus < 0 ? ["It lacks the bus that was selected."] : []),
+    ...(previousBus && bus === undefined ? ["The bus that was selected was not found in it."] : []),
     ...(pausedId.value === undefined ? [] : ["The paused snapshot was of the earlier one, so the display is live."]),
   ];
   activationNotice.value =
     effects.length > 0 ? ["Another network model was activated.", ...effects].join(" ") : undefined;
   resumeLiveView();
   revealedElement.value = undefined;
-  selectedBus.value = bus < 0 ? undefined : bus;
-  focusedBuses.value = bus < 0 || focusedBuses.value.length === 0 ? [] : [bus];
+  selectedBus.value = bus;
+  selectedPhase.value = undefined;
+  focusedBuses.value = bus === undefined || focusedBuses.value.length === 0 ? [] : [bus];
 }
 
 export function selectPanel(name: PanelName): void {
   selectedPanel.value = name;
 }
 
-/** Selects the first of `buses` and zooms the map to all of them. */
-export function focusBuses(buses: number[]): void {
-  selectedBus.value = buses[0];
+/** Returns undefined for a balanced estimate. A bus without a value has phases too. */
+const findPhase = (snapshot: Snapshot, bus: number, extreme?: Extreme) =>
+  getVoltage(snapshot, bus, extreme).phase ?? listPhases(snapshot, bus).at(0);
+
+/** Returns the worst phase unless one of `bus` is selected. */
+export const getSelectedPhase = (snapshot: Snapshot, bus: number) =>
+  selectedPhase.value?.bus === bus ? selectedPhase.value.phase : findPhase(snapshot, bus);
+
+/** Selects the first of `buses` and its `extreme` phase, and zooms the map to all of them. */
+export function focusBuses(buses: number[], extreme?: Extreme): void {
+  const [bus] = buses;
+  const snapshot = displayedSnapshot.peek();
+  batch(() => {
+    selectedBus.value = bus;
+    selectedPhase.value = snapshot && bus !== undefined ? { bus, phase: findPhase(snapshot, bus, extreme) } : undefined;
+  });
   focusedBuses.value = [...buses];
 }

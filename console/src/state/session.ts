@@ -32,6 +32,8 @@ const RETRY_DELAY_MS = 1_000;
 export interface Model extends Network {
   /** The topology version that activated it. */
   version: number;
+  /** The first snapshot that it applies to. */
+  firstSnapshotId: number;
   /** The position of each bus on the map. */
   positions: Point[];
   /** All buses, nearest to a source first. */
@@ -94,11 +96,18 @@ async function loadActivatedNetwork(version: number): Promise<[Network, number]>
 }
 
 async function loadModel(): Promise<Model> {
-  const version = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
+  const { models } = await getJson<{ models: TopologyChange[] }>("models");
+  const { model_version: version, effective_snapshot_id: firstSnapshotId } = models[0];
   const [network, readableVersion] = await loadActivatedNetwork(version);
   const feederIds = usesCoordinates(network) ? [] : await loadFeederIds(network, readableVersion);
   const forest = buildSupplyForest(network, new Topology([]), feederIds);
-  return { ...network, version, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
+  return {
+    ...network,
+    version,
+    firstSnapshotId,
+    positions: computePositions(network, forest),
+    supplyOrder: [...forest.keys()],
+  };
 }
 
 async function loadModelAndLogStart(): Promise<[Model, LogStart]> {

@@ -184,11 +184,25 @@ Table make_aggregate_table(const AggregateTable& description, std::vector<Row>& 
   return table.take_table();
 }
 
+void check_model_parameters(const Request& request, const protocol::IdConvention& convention) {
+  if (request.get_flag("replaced") && !convention.model_version) {
+    throw InputError("replaced: the parameter model_version is required with it");
+  }
+  for (const char* name : {"area", "feeder", "zone"}) {
+    if (convention.model_version && request.parameters.contains(name)) {
+      throw InputError("{}: it selects elements of the newest estimate, so it excludes model_version", name);
+    }
+  }
+}
+
 Future<net::HttpResponse> get_aggregates(Services& services, const Request& request) {
   const ReportFormat format = negotiate_format(request.message.headers);
   const AggregateTable& table = select_aggregate_table(request);
   const aggregates::BlockQuery query{.buckets = select_part_buckets(request), .row_limit = kAggregateRowLimit};
   const std::pair range = parse_time_range(request);
+  const protocol::IdConvention convention = parse_id_convention(request);
+  const bool selects_replaced = request.get_flag("replaced");
+  check_model_parameters(request, convention);
   protocol::Reader& reader = services.reader;
   const auto encode_result = [&reader, &table, format](const aggregates::QueryResult& result) {
     Json metadata = {{"interval_ms", result.interval_ms}, {"complete_time_ms", result.complete_time_ms}};
@@ -198,8 +212,9 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
     });
   };
   // A bus without rows may be a mistyped one.
-  const auto check_buses = [&reader, ids = request.get_ids("bus")](const aggregates::QueryResult& result) {
-    if (ids.empty() || !result.rows->empty() || result.complete_time_ms == 0) return Future(result);
+  const auto check_buses = [&reader, ids = request.get_ids("bus"), convention](const aggregates::QueryResult& result) {
+    if (ids.empty() || convention.model_version || !result.rows->empty() || result.complete_time_ms == 0)
+      return Future(result);
     return load_newest_plans(reader, {.bus_ids = ids}).then([result](const protocol::PlanList&) { return result; });
   };
   const auto read_range = [query, &services, &table](std::int64_t first_ms, std::int64_t last_ms,
@@ -210,11 +225,10 @@ Future<net::HttpResponse> get_aggregates(Services& services, const Request& requ
     return query_aggregates(services.reader, services.aggregate_blocks, services.aggregator.get_scrubber(),
                             range_query);
   };
-  const bool has_newest_ids = request.get_flag("newest_ids");
   const auto read_body = [=, &reader, client_name = request.client_name](const ElementIds& ids) {
     const auto start_read = [=, &reader] {
-      return (has_newest_ids ? aggregates::read_renumbered_rows(reader, range.first, range.second, ids, read_range)
-                             : read_range(range.first, range.second, ids))
+      return aggregates::read_renumbered_rows(reader, {range.first, range.second, convention, ids, selects_replaced},
+                                              read_range)
           .then(check_buses)
           .then(encode_result);
     };
@@ -230,7 +244,8 @@ void add_aggregate_routes(Router& router, Services& services) {
       {"GET",
        "/v1/aggregates",
        AccessRole::kViewer,
-       {"from", "to", "area", "feeder", "zone", "bus", "branch", "table", "part", "part_count", "newest_ids"},
+       {"from", "to", "area", "feeder", "zone", "bus", "branch", "table", "part", "part_count", "newest_ids",
+        "model_version", "replaced"},
        limit_concurrency(kConcurrentAggregateLimit, bind_services(get_aggregates, services), /*has_reserve=*/true)});
 }
 

@@ -28,8 +28,8 @@ struct HistoryRow {
   void set_values(const results::NodePhases& phases) { summary = results::summarize_phases(node = phases); }
 };
 
-// By model version: whether the model has the bus.
-using BusPresence = std::map<protocol::TopologyVersion, bool>;
+// By model version: the bus's ID in that model, unless the model lacks the bus.
+using BusPresence = std::map<protocol::TopologyVersion, std::optional<Id>>;
 
 void check_model_known(const BusPresence& presence, protocol::TopologyVersion version) {
   if (version < presence.begin()->first) {
@@ -46,8 +46,8 @@ using HistoryRows = std::shared_ptr<const std::vector<HistoryRow>>;
 // and the main thread handles one page at a time.
 class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
  public:
-  HistoryScan(Services& services, Id bus_id, BusPresence presence, SnapshotId first_id, SnapshotId last_id)
-      : services_(services), bus_id_(bus_id), presence_(std::move(presence)), next_id_(first_id), last_id_(last_id) {}
+  HistoryScan(Services& services, BusPresence presence, SnapshotId first_id, SnapshotId last_id)
+      : services_(services), presence_(std::move(presence)), next_id_(first_id), last_id_(last_id) {}
 
   Future<HistoryRows> start_scan() {
     rows_->reserve(std::max<std::int64_t>(count_remaining_snapshots(), 0));
@@ -95,7 +95,7 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
 
   Future<std::vector<HistoryRow>> load_rows(SnapshotId first_id, const std::vector<CommitRecord>& records) {
     std::vector<HistoryRow> rows;
-    std::vector<protocol::Publication> publications;
+    std::map<Id, std::vector<protocol::Publication>> publications_by_bus_id;
     for (const CommitRecord& record : records) {
       const SnapshotId last_id = std::min(record.snapshot_id(), last_id_);
       for (SnapshotId id = std::max(record.first_snapshot_id(), first_id); id <= last_id; id += get_period_ms()) {
@@ -104,28 +104,32 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
           const protocol::TopologyVersion version = record.last_publication().topology_version();
           row.topology_version = version;
           check_model_known(presence_, version);
-          row.is_absent = !std::prev(presence_.upper_bound(version))->second;
-          if (!row.is_absent) {
-            publications.push_back(record.last_publication());
+          const std::optional<Id> bus_id = std::prev(presence_.upper_bound(version))->second;
+          row.is_absent = !bus_id;
+          if (bus_id) {
+            publications_by_bus_id[*bus_id].push_back(record.last_publication());
           }
         }
       }
     }
-    return services_.reader.bulk_reads
-        .run_read(std::bind_front(&protocol::HistoryLoader::load_bus_estimates, &services_.reader.histories, bus_id_,
-                                  std::move(publications)))
-        .then([rows = std::move(rows)](const protocol::HistoryLoader::BusEstimates& estimates) mutable {
-          for (const auto& [snapshot_id, bus] : estimates) {
-            HistoryRow& row = *std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id);
-            std::visit([&row](const auto& values) { row.set_values(values); }, bus.voltages);
-            row.is_suspect = bus.is_suspect;
-          }
-          return std::move(rows);
-        });
+    using BusEstimates = protocol::HistoryLoader::BusEstimates;
+    std::vector<Future<BusEstimates>> reads;
+    reads.reserve(publications_by_bus_id.size());
+    for (auto& [bus_id, publications] : publications_by_bus_id) {
+      reads.push_back(services_.reader.bulk_reads.run_read(std::bind_front(
+          &protocol::HistoryLoader::load_bus_estimates, &services_.reader.histories, bus_id, std::move(publications))));
+    }
+    return join_futures(reads).then([rows = std::move(rows)](const std::vector<BusEstimates>& estimates) mutable {
+      for (const auto& [snapshot_id, bus] : estimates | std::views::join) {
+        HistoryRow& row = *std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id);
+        std::visit([&row](const auto& values) { row.set_values(values); }, bus.voltages);
+        row.is_suspect = bus.is_suspect;
+      }
+      return std::move(rows);
+    });
   }
 
   Services& services_;
-  Id bus_id_;
   BusPresence presence_;
   SnapshotId next_id_;
   SnapshotId last_id_;
@@ -169,37 +173,38 @@ Future<bool> check_bus_exists(Services& services, Id bus_id, const protocol::Top
   });
 }
 
-Future<BusPresence> check_models(Services& services, Id bus_id,
-                                 const std::vector<protocol::TopologyRecord>& activations) {
-  std::vector<Future<bool>> results(activations.size());
-  std::ranges::transform(activations, results.begin(), std::bind_front(check_bus_exists, std::ref(services), bus_id));
-  return join_futures(results).then([activations](const std::vector<bool>& has_bus) {
-    BusPresence presence;
-    for (std::size_t index = 0; index < activations.size(); ++index) {
-      presence[activations[index].version()] = has_bus[index];
-    }
-    return presence;
-  });
+Future<BusPresence> check_models(Services& services, Id bus_id, const protocol::ModelRange& models) {
+  std::vector<Future<std::pair<protocol::TopologyVersion, std::optional<Id>>>> entries;
+  entries.reserve(models.activations.size());
+  for (const protocol::TopologyRecord& activation : models.activations) {
+    const std::optional<grid::MappedElement> bus = models.get_mapping(activation.version()).find_predecessor(bus_id);
+    entries.push_back((bus ? check_bus_exists(services, bus->id, activation) : Future(false))
+                          .then([bus, version = activation.version()](bool has_bus) {
+                            return std::pair(version, has_bus ? std::optional(bus->id) : std::nullopt);
+                          }));
+  }
+  return join_futures(entries).then([](const auto& loaded) { return BusPresence(loaded.begin(), loaded.end()); });
 }
 
 // Covers at least the models from `first_id` on. Fails with NotFoundError if no model has ever had the bus.
-Future<BusPresence> load_presence(Services& services, Id bus_id, SnapshotId first_id) {
-  return services.reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), first_id)
+Future<BusPresence> load_presence(Services& services, Id bus_id, const protocol::IdConvention& convention,
+                                  SnapshotId first_id) {
+  return load_model_range(services.reader, first_id, convention)
       .then(std::bind_front(check_models, std::ref(services), bus_id))
-      .then([&services, bus_id, first_id](const BusPresence& presence) {
-        if (std::ranges::count(std::views::values(presence), true) > 0) {
+      .then([=, &services](const BusPresence& presence) {
+        if (std::ranges::any_of(std::views::values(presence), &std::optional<Id>::has_value)) {
           return Future(presence);
         }
         if (first_id <= 0) {
           check_model_known(presence, protocol::kInitialTopologyVersion);
           throw protocol::NotFoundError(fmt::format("bus {} does not exist", bus_id));
         }
-        return load_presence(services, bus_id, 0);
+        return load_presence(services, bus_id, convention, 0);
       });
 }
 
-Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
-                                 std::optional<std::int64_t> to_ms) {
+Future<HistoryRows> read_history(Services& services, Id bus_id, const protocol::IdConvention& convention,
+                                 std::optional<std::int64_t> from_ms, std::optional<std::int64_t> to_ms) {
   if (from_ms && to_ms && *from_ms > *to_ms) {
     throw InputError("from: expected at most the value of to, {}, got {}", *to_ms, *from_ms);
   }
@@ -217,9 +222,9 @@ Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<st
       throw InputError("from: the range from {} to {} has {} snapshots; the limit is {}", first_id, last_id, count,
                        kSnapshotLimit);
     }
-    return load_presence(services, bus_id, first_id).then([=, &services](const BusPresence& presence) {
+    return load_presence(services, bus_id, convention, first_id).then([=, &services](const BusPresence& presence) {
       const SnapshotId retained_id = std::max(first_id, services.reader.log.get_first_retained_id());
-      return std::make_shared<HistoryScan>(services, bus_id, presence, retained_id, last_id)->start_scan();
+      return std::make_shared<HistoryScan>(services, presence, retained_id, last_id)->start_scan();
     });
   });
 }
@@ -233,19 +238,31 @@ Future<net::HttpResponse> get_history(Services& services, const Request& request
       return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows, table_name, includes_suspect)));
     });
   };
-  return respond_with_body(
-      read_history(services, bus_id, request.find_integer("from"), request.find_integer("to")).then(encode_rows),
-      format.media_type);
+  return respond_with_body(read_history(services, bus_id, parse_id_convention(request), request.find_integer("from"),
+                                        request.find_integer("to"))
+                               .then(encode_rows),
+                           format.media_type);
 }
 
 }  // namespace
+
+protocol::IdConvention parse_id_convention(const Request& request) {
+  const protocol::IdConvention convention{
+      .follows_elements = !request.parameters.contains("newest_ids") || request.get_flag("newest_ids"),
+      .model_version = request.find_integer(
+          "model_version", {protocol::kInitialTopologyVersion, std::numeric_limits<std::int64_t>::max()})};
+  if (convention.model_version && request.parameters.contains("newest_ids")) {
+    throw InputError("model_version: expected either it or newest_ids, got both");
+  }
+  return convention;
+}
 
 void add_history_routes(Router& router, Services& services) {
   router.add_route(
       {"GET",
        "/v1/buses/{bus_id}/history",
        AccessRole::kViewer,
-       {"from", "to", "table", "suspect"},
+       {"from", "to", "table", "suspect", "newest_ids", "model_version"},
        limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services), /*has_reserve=*/true)});
 }
 

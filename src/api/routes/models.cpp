@@ -30,9 +30,16 @@ Future<grid::TopologyChange> load_returning_states(Services& services, const Mod
              : Future(grid::TopologyChange());
 }
 
+// The first activation after an upgrade finds those that releases up to 0.4.0 have removed.
 Future<grid::RemovedElements> load_removed_elements(protocol::Reader& reader, const TopologyRecord& base) {
-  return reader.networks.load_activation(base).then([](const auto& activation) {
-    return protocol::decode_removed_elements(activation->history().removed_elements());
+  const auto complete_history = [&reader, base](const auto& activation) {
+    const protocol::ModelHistory& stored = activation->history();
+    if (stored.has_removed_elements()) return Future(stored);
+    return catch_lost_versions(reader.networks.load_history(protocol::kInitialTopologyVersion, base),
+                               [stored](const protocol::LostVersionsError&) { return stored; });
+  };
+  return reader.networks.load_activation(base).then(complete_history).then([](const protocol::ModelHistory& history) {
+    return protocol::decode_removed_elements(history.removed_elements());
   });
 }
 

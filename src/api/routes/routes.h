@@ -7,6 +7,7 @@
 #include "api/estimate_encoder.h"
 #include "api/metrics/outcome_recorder.h"
 #include "gateway/ingest.h"
+#include "reader/model_range.h"
 #include "telemetry/telemetry.h"
 
 namespace gridse::api {
@@ -73,6 +74,8 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 std::string_view get_state_name(protocol::NodeState state);
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
+// Reads the parameters newest_ids and model_version.
+protocol::IdConvention parse_id_convention(const Request& request);
 // Returns the estimate of the parameter snapshot_id. Fails with HttpError 409 if that was skipped.
 Future<protocol::Publication> read_publication(Services& services, const Request& request);
 // Returns why GET /readyz fails, if it does.

@@ -68,6 +68,27 @@ grid::ElementMapping decode_mapping(const ModelHistory::Step& step) {
   return grid::ElementMapping(decode_renumbering(step.renumbering()), step.has_declared_feeders());
 }
 
+ModelHistory append_matching(ModelHistory history, TopologyVersion model_version, const Digest& previous_digest,
+                             const grid::ElementMatching& matching) {
+  if (!matching.renumbering.empty()) {
+    ModelHistory::Step& step = *history.add_steps();
+    step.set_model_version(model_version);
+    step.set_previous_network_digest(previous_digest);
+    *step.mutable_renumbering() = encode_renumbering(matching.renumbering);
+    step.set_has_declared_feeders(matching.has_declared_feeders);
+  }
+  *history.mutable_removed_elements() = encode_removed_elements(matching.removed_elements);
+  return history;
+}
+
+ModelHistory join_histories(ModelHistory earlier, const ModelHistory& later) {
+  earlier.mutable_steps()->MergeFrom(later.steps());
+  if (later.has_removed_elements()) {
+    *earlier.mutable_removed_elements() = later.removed_elements();
+  }
+  return earlier;
+}
+
 ModelHistory get_model_history(const ModelActivation& activation, const TopologyRecord& record) {
   ModelHistory history = activation.history();
   if (!activation.has_history()) {
@@ -96,12 +117,10 @@ void append_step(ModelHistory::Step step, ModelHistory& history) {
 }
 
 // Two activations of one file have the same IDs, even for the elements that a model between them has lacked.
-ModelMappings::ModelMappings(const ModelActivation& activation, const TopologyRecord& newest,
-                             TopologyVersion target_version)
+ModelMappings::ModelMappings(const ModelHistory& history, const TopologyRecord& newest, TopologyVersion target_version)
     : newest_model_version_(newest.model_version()) {
-  const auto& steps = activation.history().steps();
-  first_versions_.push_back(activation.has_history() ? activation.history().first_model_version()
-                                                     : newest_model_version_);
+  const auto& steps = history.steps();
+  first_versions_.push_back(history.first_model_version());
   std::ranges::transform(steps, std::back_inserter(first_versions_), &ModelHistory::Step::model_version);
   mappings_.resize(first_versions_.size());
   const int target = static_cast<int>(

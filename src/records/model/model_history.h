@@ -17,6 +17,11 @@ RemovedElements encode_removed_elements(const grid::RemovedElements& elements);
 grid::RemovedElements decode_removed_elements(const RemovedElements& stored);
 
 grid::ElementMapping decode_mapping(const ModelHistory::Step& step);
+// Returns the history of the model of `model_version`, which `matching` relates to the newest model of `history`.
+ModelHistory append_matching(ModelHistory history, TopologyVersion model_version, const Digest& previous_digest,
+                             const grid::ElementMatching& matching);
+// `later` begins with the newest model of `earlier`. The result has no size limit.
+ModelHistory join_histories(ModelHistory earlier, const ModelHistory& later);
 
 // `activation` is that of `record`. The history of the initial model, or of one that a release up to 0.4.0 has
 // activated, begins with that model.
@@ -27,8 +32,10 @@ void append_step(ModelHistory::Step step, ModelHistory& history);
 // The mappings to one model from all others of a history.
 class ModelMappings {
  public:
-  // `activation` is that of `newest`, which is at least `target_version`.
-  ModelMappings(const ModelActivation& activation, const TopologyRecord& newest, TopologyVersion target_version);
+  // `history` and `activation` are those of `newest`, which is at least `target_version`.
+  ModelMappings(const ModelHistory& history, const TopologyRecord& newest, TopologyVersion target_version);
+  ModelMappings(const ModelActivation& activation, const TopologyRecord& newest, TopologyVersion target_version)
+      : ModelMappings(get_model_history(activation, newest), newest, target_version) {}
 
   // Returns the one from the model of `version`. Returns nullptr unless it is from the first of the history to the
   // newest.

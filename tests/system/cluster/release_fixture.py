@@ -91,8 +91,8 @@ def compute_response_digest(cluster, media_type, path):
 
 
 def compute_aggregate_digests(cluster, table, last_time_ms):
-    """Return the digest of each column, because later releases may add columns."""
-    columns = cluster.exchange_json("GET", f"/v1/aggregates?table={table}&to={last_time_ms}")[table]
+    """Return the digest of each column with the stored IDs, because later releases may add columns."""
+    columns = cluster.exchange_json("GET", f"/v1/aggregates?table={table}&to={last_time_ms}&newest_ids=false")[table]
     assert columns["start_time_ms"], f"the table {table} has no rows"
     return {name: hashlib.sha256(json.dumps(values).encode()).hexdigest() for name, values in columns.items()}
 

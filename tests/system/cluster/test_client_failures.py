@@ -205,6 +205,10 @@ def test_export_lists_a_range_of_only_skipped_snapshots(revised_cluster, run_gri
     rows = pd.read_csv(io.StringIO(run_gridse("export", "--cluster", cluster.cluster_file, *options).stdout))
     assert (list(rows.snapshot_id), list(rows.status)) == ([first_id, first_id + 1000], ["skipped"] * 2)
     assert "u_pu" in rows
+    command = "export", "--cluster", cluster.cluster_file, "--table=branches", "--from=0", *options[1:]
+    rows = pd.read_csv(io.StringIO(run_gridse(*command).stdout))
+    assert set(rows.status) == {"published", "skipped"}
+    assert list(rows.status == "skipped") == list(rows.id.isna())
 
 
 def test_integer_with_leading_zeros_is_decimal(run_gridse, tmp_path):

@@ -88,7 +88,6 @@ def test_change_can_name_a_model_that_an_earlier_release_has_replaced(gridse_bin
         assert response.status_code == HTTPStatus.OK, response.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: one rerouted line puts all lines' IDs in doubt")
 def test_rerouted_line_without_labels_leaves_the_other_ids_valid(start_cluster, run_gridse, tmp_path):
     line_ids = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=False)
     document = json.loads((tmp_path / "old.json").read_text())
@@ -113,3 +112,20 @@ def test_replayer_switches_a_renumbered_line(start_cluster, run_gridse, tmp_path
     replay = run_gridse("replay", *access, tmp_path / "new.json", "--updates", tmp_path / "updates.json")
     states = cluster.exchange_json("GET", "/v1/topology/latest/states")["update"]
     assert [line["id"] for line in states.get("line", [])] == [line_id], replay.stderr
+
+
+def test_replayer_accepts_a_model_without_a_line_that_was_switched_before(start_cluster, run_gridse, tmp_path):
+    line_id = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=True)[-1]
+    write_network(tmp_path / "new.json", LINE_COUNT - 1, has_names=True)
+    updates = {"version": "1.0", "type": "update", "is_batch": True, "attributes": {}, "data": [{}]}
+    (tmp_path / "updates.json").write_text(json.dumps(updates))
+    cluster = start_cluster("--workers", 2, network=tmp_path / "old.json")
+    change = {"request_id": "open", "update": {"line": [{"id": line_id, "from_status": 0}]}}
+    cluster.exchange_json("POST", "/v1/topology/changes", json=change)
+    access = ("--cluster", cluster.cluster_file)
+    replay = ("replay", *access, tmp_path / "new.json", "--updates", tmp_path / "updates.json")
+    assert "does not fit the replayed network" in run_gridse(*replay, check=False).stderr
+
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+
+    assert "does not fit" not in run_gridse(*replay).stderr

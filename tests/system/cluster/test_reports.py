@@ -8,13 +8,14 @@ import gridse
 import pandas as pd
 import pytest
 
-from gridse_check.reference.dataset import write_dataset
+from gridse_check.reference.dataset import parse_scenarios, write_dataset
 from gridse_check.simulation import PowerFlow
 from imported_models import BASES, FEEDER, import_model, write_circuit
 from phase_cases import PhaseCase
 from small_networks import Feeder
 
 from .harness import TIMEOUT_S, wait_until
+from .model_revision import ADDED_BUS_ID
 from .release_fixture import FIXTURE_DIRECTORY, check_responses, run_cluster
 from .test_aggregates import run_report
 from .test_alarm_lost_readings import PERIOD_MS, publish_readings
@@ -96,6 +97,41 @@ def test_activation_keeps_an_earlier_violation(start_cluster, tmp_path, change):
     assert pd.read_parquet(tmp_path / "rows.parquet").u_rated.notna().all()
 
 
+def test_report_names_the_buses_of_a_model_whose_ids_others_have_taken(start_cluster, tmp_path):
+    def make_model(names):
+        """The bus Sagged has a weak line. IDs follow from the position."""
+        feeder = Feeder(node_count=len(names))
+        for node in feeder.nodes:
+            feeder.add_voltage_sensor(node)
+        feeder.elements[feeder.lines[-1]]["r1"] = 200 if names[-1] == "Sagged" else 1
+        write_dataset(tmp_path / "network.json", feeder.dataset)
+        labels = dict(zip(feeder.nodes, names, strict=True))
+        document = json.loads((tmp_path / "network.json").read_text())
+        (tmp_path / "network.json").write_text(
+            json.dumps(document | {"gridse": {"names": labels, "external_ids": labels}})
+        )
+        return feeder
+
+    feeder = make_model(["Source", "Healthy", "Sagged"])
+    cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, *OPTIONS, network=tmp_path / "network.json")
+    publish_readings(cluster, PowerFlow(feeder.dataset).simulate_readings())
+    wait_for_aggregates(cluster)
+
+    for names in ["Source", "Added", "Healthy", "Sagged"], ["Source", "Added", "Healthy", "Other"]:
+        make_model(names)
+        cluster.exchange_json(
+            "POST", f"/v1/models?request_id={names[-1]}", data=(tmp_path / "network.json").read_text()
+        )
+        assert run_report(cluster, tmp_path / "report.html").returncode == 0
+        page = (tmp_path / "report.html").read_text()
+        assert re.findall(r'<tr class="violated">\s*<td>([^<]*)', page) == ["Sagged"]
+        assert run_report(cluster, tmp_path / "rows.parquet").returncode == 0
+        rows = pd.read_parquet(tmp_path / "rows.parquet")
+        assert set(rows.name) == {"Source", "Healthy", "Sagged"}
+        assert list(rows.u_mean_pu < 0.9) == list(rows.name == "Sagged")
+        assert not rows.duplicated(["name", "start_time"]).any()
+
+
 def test_rows_of_release_0_4_0_keep_their_length_under_another_interval(gridse_binary, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / "0.4.0.tar.xz") as archive:
         archive.extractall(tmp_path)
@@ -104,3 +140,32 @@ def test_rows_of_release_0_4_0_keep_their_length_under_another_interval(gridse_b
         check_responses(cluster, tmp_path)
         response = cluster.exchange_json("GET", "/v1/aggregates")
     assert (response["interval_ms"], set(response["aggregates"]["duration_ms"])) == (3_600_000, {1000})
+
+
+def test_reads_follow_a_renumbering_of_release_0_4_0(gridse_binary, tmp_path):
+    """The fixture's models: one that replaces the last bus, one that gives it the same new ID, and two rollbacks."""
+    with tarfile.open(FIXTURE_DIRECTORY / "0.4.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+
+        def read_rows(query):
+            return pd.DataFrame(cluster.exchange_json("GET", f"/v1/aggregates?{query}")["aggregates"])
+
+        replacement_row, renumbered_row = read_rows(f"bus={ADDED_BUS_ID}&newest_ids=false").itertuples()
+        (dataset,) = parse_scenarios(json.loads((tmp_path / "input.json").read_text()))
+        bus_id = dataset["node"][-1]["id"]
+        means = read_rows(f"bus={bus_id}").set_index("start_time_ms").u_mean_pu
+        assert replacement_row.start_time_ms not in means
+        assert list(read_rows(f"bus={ADDED_BUS_ID}").start_time_ms) == [replacement_row.start_time_ms]
+        models = cluster.exchange_json("GET", "/v1/models")["models"]
+        version = models[-4]["model_version"]
+        assert list(read_rows(f"bus={ADDED_BUS_ID}&model_version={version}").u_mean_pu) == list(means)
+
+        def read_history(row):
+            path = f"/v1/buses/{bus_id}/history?from={row.start_time_ms}&to={row.start_time_ms + row.duration_ms - 1}"
+            return pd.DataFrame(cluster.exchange_json("GET", path)["history"]).u_pu.dropna()
+
+        assert read_history(replacement_row).empty
+        assert list(read_history(renumbered_row)) == pytest.approx([renumbered_row.u_mean_pu], abs=1e-6)
+        # The stored row may have samples of two buses if an activation lies within its interval.
+        assert means.get(renumbered_row.start_time_ms, renumbered_row.u_mean_pu) == renumbered_row.u_mean_pu

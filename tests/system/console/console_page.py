@@ -28,6 +28,16 @@ class ConsolePage:
     def get_rows(self, region_name, text=None):
         return self.get_region(region_name).locator("tbody tr", has_text=text)
 
+    def get_chart(self, region_name):
+        return self.get_region(region_name).get_by_role("img", name="Chart of")
+
+    def expect_chart(self, region_name, description):
+        """Wait until the chart's text alternative matches the regular expression `description`."""
+        expect(self.get_chart(region_name)).to_have_attribute("aria-description", re.compile(description))
+
+    def select_trend(self, label):
+        self.page.get_by_label("Trend duration").select_option(label=label)
+
     def get_snapshot_id(self):
         return int(self.page.locator("time").get_attribute("title").removeprefix("Snapshot "))
 

@@ -117,6 +117,10 @@ def test_viewer_has_no_enabled_button_for_a_change(console, buttons):
             console.page.get_by_role("button", name=re.compile("^(Set |Acknowledge)"), disabled=False)
         ).to_have_count(0)
     expect(console.page.get_by_role("banner")).to_contain_text("wall (viewer)")
+    console.get_rows("Open branches").get_by_role("button", name="Preview").first.click()
+    console.click_button("What would happen?")
+    expect(console.dialog).to_contain_text("From the estimate of")
+    expect(console.dialog.get_by_role("button", name="Confirm")).to_be_disabled()
     console.save_screenshot("viewer")
 
 

@@ -31,7 +31,7 @@ def test_alarms_show_a_partial_value_and_the_peak(console):
         alarm |= {"element_id": NETWORK.nodes[1], "element_count": 2, "limit": 0.95, "peak_value": 0.932}
         alarm |= {"data_missing": True, "acknowledged": False, "observed_snapshot_id": snapshot_id, "value": 0.941}
         document["alarms"] = [
-            alarm | {"id": 3},
+            alarm | {"id": 3, "probable_cause": {"kind": "sensor_fault", "element_id": NETWORK.sensors[1]}},
             alarm | {"id": 2, "observed_snapshot_id": snapshot_id - PERIOD_MS},
             alarm | {"id": 1, "state": "cleared", "cleared_snapshot_id": snapshot_id, "value": 0.954},
         ]
@@ -40,6 +40,7 @@ def test_alarms_show_a_partial_value_and_the_peak(console):
     console.open_tab("Alarms")
 
     expect(console.get_rows("Active alarms")).to_contain_text([re.compile(r"0\.941 pu.*Some data", re.S), "No data"])
+    expect(console.get_rows("Active alarms").first).to_contain_text(f"Only voltage sensor {NETWORK.sensors[1]} shows")
     expect(console.get_rows("Cleared alarms")).to_contain_text("Peak 0.932 pu")
 
 
@@ -57,6 +58,20 @@ def test_findings_say_that_none_was_computed_and_that_an_element_has_changed(con
     post_change(cluster, {"transformer": [{"id": NETWORK.transformer, "tap_pos": 1}]})
 
     expect(console.get_rows("Findings")).to_contain_text("Changed since")
+
+
+def test_restored_sensor_does_not_count_as_corrected(console, cluster):
+    sensor = NETWORK.sensors[1]
+    finding = {"id": sensor, "kind": "faulty_sensor", "since": publish_estimate(cluster), "effect_pu": 0.01}
+    finding |= {"reported": 21e3, "estimated": 20e3, "normalized_residual": 9}
+    console.page.route("**/findings?*", lambda route: route.fulfill(json={"finding_count": 1, "findings": [finding]}))
+    console.open_tab("Findings")
+    note = console.get_rows("Findings", "21 kV read").locator(".error")
+
+    post_change(cluster, {"sym_voltage_sensor": [{"id": sensor, "status": 0}]})
+    expect(note).to_have_text("Excluded")
+    post_change(cluster, {"sym_voltage_sensor": [{"id": sensor, "status": 1}]})
+    expect(note).to_have_count(0)
 
 
 def test_open_branch_stays_under_the_pointer(console, cluster):
@@ -131,5 +146,7 @@ def test_activation_keeps_the_selected_bus_and_explains_the_end_of_a_pause(conso
 
     expect(console.banner).to_contain_text("Another network model was activated. The paused snapshot")
     expect(console.get_region("Selected bus")).to_contain_text(f"bus {NETWORK.nodes[2]}")
+    text_color = console.get_region("Selected bus").evaluate("element => getComputedStyle(element).color")
+    expect(console.page.get_by_role("button", name="Dismiss")).to_have_css("color", text_color)
     console.click_button("Dismiss")
     expect(console.page.get_by_text("Another network model")).to_have_count(0)

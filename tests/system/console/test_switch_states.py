@@ -241,23 +241,6 @@ def activate_renamed_model(cluster, network_path, name):
     cluster.exchange_json("POST", f"/v1/models?request_id={name}", json=document)
 
 
-def test_trend_omits_the_snapshots_of_an_earlier_model(console, cluster, network_path):
-    publish_estimate(cluster)
-    console.page.goto("about:blank")
-    activate_renamed_model(cluster, network_path, "Renumbered")
-    snapshot_id = publish_estimate(cluster)
-    path = f"/v1/buses/{NETWORK.nodes[1]}/history?to={snapshot_id}"
-    history = cluster.exchange_json("GET", path)["history"]
-    model_version = cluster.exchange_json("GET", "/v1/topology/latest")["model_version"]
-    versions = [version for version, value in zip(history["topology_version"], history["u_pu"], strict=True) if value]
-    assert min(versions) < model_version
-    console.page.goto(console.url)
-    expect(console.get_region("Selected bus")).to_be_visible()
-    console.search_element("Renumbered")
-    chart = console.get_region("Trend").get_by_role("img", name="Chart of")
-    expect(chart).to_have_attribute("aria-label", f"Chart of {sum(v >= model_version for v in versions)} voltages")
-
-
 def test_activation_needs_no_page_gateway_and_disables_an_open_dialog(console, cluster, network_path):
     console.search_element(str(NETWORK.lines[1]))
     get_switch_row(console, NETWORK.lines[1]).get_by_role("button", name="Set open").click()

@@ -92,7 +92,7 @@ def test_contradicted_state_is_shown_until_the_operator_follows_the_device(
         broker.publish_json("b", {"s": "closed", "time_ms": time_ms - 60_000})
         banner = console.page.get_by_text("The estimates use a state that the device contradicts")
         expect(banner).to_be_visible()
-        expect(rows).to_contain_text("OpenUnknown: unordered; the device reports 1")
+        expect(rows).to_contain_text("OpenUnknown: unordered; the device reports closed")
         console.save_screenshot("unknown-switch")
 
         rows.get_by_role("button", name="Follow device").click()

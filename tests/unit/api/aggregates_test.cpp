@@ -6,7 +6,6 @@
 #include "cluster/retention.h"
 #include "grid/network_json.h"
 #include "records/aggregate_keys.h"
-#include "support/renumbered_network.h"
 #include "unit/api/substation_cluster.h"
 
 namespace gridse::api {
@@ -460,31 +459,6 @@ TEST_F(AggregatesTest, FullStoresSaveAggregatesSoThatEstimatesExpire) {
   wait_for_aggregates();
 
   EXPECT_EQ(get_json("/v1/snapshots").at("first_retained_snapshot_id"), last_id - 8000);
-}
-
-TEST_F(AggregatesTest, RowsFollowTheirElementsThroughARenumbering) {
-  const grid::Network model = grid::add_external_ids(make_network({0}));
-  cluster.aggregate_interval = 2s;
-  start_substations(model);
-  publish_snapshots(6);
-  wait_for_aggregates();
-  const Id bus_id = get_node_id(0, 0, 3);
-  const Id other_id = get_node_id(0, 1, 9);
-  const auto read_means = [this](Id id, const std::string& query) {
-    return get_json(fmt::format("/v1/aggregates?bus={}{}", id, query)).at("aggregates").at("u_mean_pu");
-  };
-  const Json expected = read_means(bus_id, "");
-  ASSERT_NE(expected, read_means(other_id, ""));
-
-  const auto swap_ids = [=](Id id) { return id == bus_id || id == other_id ? bus_id + other_id - id : id; };
-  const Exchange& activation =
-      post_body("/v1/models?request_id=swap", grid::format_network(grid::renumber_network(model, swap_ids)));
-  ASSERT_EQ(activation.status, 200) << activation.body;
-  wait_for_aggregates();
-
-  EXPECT_EQ(read_means(other_id, "&newest_ids=true"), expected);
-  EXPECT_EQ(read_means(bus_id, ""), expected);
-  EXPECT_EQ(count_rows("newest_ids=true"), count_rows(""));
 }
 
 TEST(AggregateStateTest, IntervalOfRelease040FollowsFromItsTimesWhateverTheSetting) {

@@ -142,8 +142,11 @@ class TelemetrySwitchTest : public TelemetrySiteTest {
 
   // Each gateway and the status must list it.
   void expect_doubt(const std::string& cause, int reported_value) {
-    const Json expected = {
-        {{"id", kBreaker}, {"address", kAddress}, {"cause", cause}, {"reported_value", reported_value}}};
+    const Json expected = {{{"id", kBreaker},
+                            {"address", kAddress},
+                            {"terminals", Json::array({1})},
+                            {"cause", cause},
+                            {"reported_value", reported_value}}};
     const std::string key = cause == "overridden" ? "overridden_switches" : "unknown_switches";
     run_until_settled();
     for (const int gateway : {0, 1}) EXPECT_EQ(get_source(gateway).at(key), expected);

@@ -127,6 +127,27 @@ TEST(ElementMatchingTest, SwitchedTiesAndParallelLinesKeepTheirStatesOrTheActiva
   }
 }
 
+TEST(ElementMatchingTest, ReroutedLineWithoutLabelsLeavesTheOtherIdsValid) {
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    std::mt19937 random(seed);
+    Source source;
+    while (source.lines.size() < 12) source.add_spur(random);
+    const Network current = source.convert(Labels::kNone, /*has_states=*/false);
+    const std::size_t index = random() % source.lines.size();
+    source.lines[index].from_bus = source.lines[(index + 1) % source.lines.size()].to_bus;
+    source.lines[index].to_bus = source.lines[(index + 2) % source.lines.size()].to_bus;
+    const Network next = source.convert(Labels::kNone, /*has_states=*/false);
+    const ElementMapping mapping = match_elements(current, next).make_mapping();
+    const auto is_moved = [&](const Line& line) {
+      const Line& rerouted = next.lines[index];
+      return line.id == rerouted.id ||
+             std::minmax(line.from_node, line.to_node) == std::minmax(rerouted.from_node, rerouted.to_node);
+    };
+    if (std::ranges::count_if(current.lines, is_moved) > 1) continue;  // It has become a parallel line.
+    for (const Line& line : current.lines) EXPECT_TRUE(is_moved(line) || mapping.preserves_element(line.id)) << seed;
+  }
+}
+
 TEST(ElementMatchingTest, OpenPointDoesNotMoveToALineWithAnotherExternalId) {
   Source source{{0, 1}, {{2, 0, 1, true}}};
   const Network current = source.convert(Labels::kExternalIds, /*has_states=*/true);

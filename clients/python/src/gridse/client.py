@@ -177,13 +177,22 @@ class Client:
 
         return Subscription(last_id - last_id % period_ms, period_ms, wait_for_decision, read_outcome)
 
-    def get_history(self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None) -> pd.DataFrame:
-        """Return one row per snapshot in the inclusive range, indexed by UTC time. The default is the last 300."""
-        return self._fetch_history(bus_id, {"from": from_ms, "to": to_ms}).astype({"topology_version": "Int64"})
+    def get_history(
+        self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None, *, model_version: int | None = None
+    ) -> pd.DataFrame:
+        """Return one row per snapshot in the inclusive range, indexed by UTC time. The default is the last 300.
 
-    def get_phase_history(self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None) -> pd.DataFrame:
+        `bus_id` is an ID of the model `model_version`, or of the newest.
+        """
+        history = self._fetch_history(bus_id, {"from": from_ms, "to": to_ms, "model_version": model_version})
+        return history.astype({"topology_version": "Int64"})
+
+    def get_phase_history(
+        self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None, *, model_version: int | None = None
+    ) -> pd.DataFrame:
         """Return one row per phase of each per-phase estimate in that range, indexed by UTC time and `phase`."""
-        history = self._fetch_history(bus_id, {"from": from_ms, "to": to_ms, "table": "phases"})
+        query = {"from": from_ms, "to": to_ms, "table": "phases", "model_version": model_version}
+        history = self._fetch_history(bus_id, query)
         return history.set_index("phase", append=True)
 
     def _fetch_history(self, bus_id: int, query: dict[str, Any]) -> pd.DataFrame:
@@ -202,8 +211,8 @@ class Client:
     ) -> pd.DataFrame:
         """Return the complete intervals that start in the inclusive range (docs/aggregates.md).
 
-        The filters are area, feeder, zone, and bus or branch. `part` is an index and a count. The result's `attrs` have
-        `interval_ms` and `complete_time_ms`.
+        The filters are area, feeder, zone, and bus or branch. IDs are those of the newest model, or of `model_version`.
+        `part` is an index and a count. The result's `attrs` have `interval_ms` and `complete_time_ms`.
         """
         parameters = {"from": from_ms, "to": to_ms, "table": table, "part": part[0], "part_count": part[1], **filters}
         body = self._fetch_resource("/v1/aggregates", parameters, BINARY_MEDIA_TYPE, hedge_delay_s=BULK_HEDGE_DELAY_S)

@@ -17,7 +17,9 @@ def read_alarms(source: AggregateSource, from_ms: int, to_ms: int) -> pd.DataFra
     alarms = source.client.get_alarm_log(from_ms, to_ms)
     frame = pd.DataFrame(map(vars, alarms), columns=[member.name for member in fields(Alarm)])
     frame = frame.astype(dict.fromkeys(_NULLABLE_COLUMNS, "Int64"))
-    return frame.assign(name=frame["element_id"].astype(str).map(source.names).astype("string"))
+    # A cleared alarm has the IDs of the model in which it cleared.
+    names = [source.find_name(alarm.element_id, alarm.cleared_snapshot_id) for alarm in alarms]
+    return frame.assign(name=pd.array(names, dtype="string"))
 
 
 def summarize_alarms(alarms: pd.DataFrame, from_ms: int, end_ms: int) -> dict[str, Any]:

@@ -79,7 +79,7 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
     worst = compliance.head(_LISTED_ROW_COUNT)
     listed_rows = worst.astype(object).where(worst.notna(), None).to_dict("records")
     for row in listed_rows[:_PLOTTED_ROW_COUNT]:
-        rows = select_rows(source.read_rows("service_voltages", from_ms, to_ms, bus=row["bus_id"]))
+        rows = select_rows(source.read_bus_rows("service_voltages", from_ms, to_ms, row["bus_id"]))
         ranges = pd.concat(limit.reindex([row["bus_id"]]) for limit in bus_limits.values()).dropna()
         limits_pu = [*ranges["low_pu"], *ranges["high_pu"]]
         row["plot"] = _plot_trend(rows[rows["phase"] == row["phase"]], limits_pu)
@@ -93,6 +93,7 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
         line_bus_count=len(line_bus_ids),
         line_voltage_start_time=pd.Timestamp(source.line_voltage_start_ms, unit="ms", tz="UTC"),
         rows=listed_rows,
+        former_ids=source.former_ids,
         bus_count=compliance["bus_id"].nunique(),
         violating_bus_count=compliance.loc[compliance["is_violated"], "bus_id"].nunique(),
         unknown_bus_count=len(source.newest_bus_ids.difference(compliance["bus_id"].tolist())),
