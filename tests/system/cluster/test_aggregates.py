@@ -8,7 +8,7 @@ import gridse
 import numpy as np
 import pandas as pd
 import pytest
-from gridse.reporting.compliance import compute_compliance
+from gridse.reporting.compliance import WEEK_MS, compute_compliance
 from gridse.reporting.voltage_limits import PRESET_DIRECTORY, load_limits
 
 from .harness import TIMEOUT_S, wait_until
@@ -122,6 +122,24 @@ def test_compliance_counts_the_intervals_outside_each_range(tmp_path):
     assert result.outside_1.to_dict() == {1: 0, 2: 0, 3: 1, 4: 0, 5: 0}
     assert result.interrupted_ms[4] == 50
     assert result.index[0] == 2
+
+
+def test_compliance_judges_each_week_and_no_bus_without_a_range(tmp_path):
+    (tmp_path / "limits.toml").write_text(
+        'title = ""\n[[range]]\nname = "a"\nmin_u_rated = 300\nlow_pu = 0.9\nhigh_pu = 1.1\nshare = 0.95'
+    )
+    buses = pd.DataFrame({"u_rated": [400, 400, 230]}, index=[1, 2, 3])
+    weeks = {1: [[1.0] * 100, [0.89] * 6 + [1.0] * 94], 2: [[0.89] * 2, [1.0] * 100], 3: [[0.5]]}
+    parts = [
+        make_rows(bus_id, means).assign(start_time_ms=index * WEEK_MS)
+        for bus_id, series in weeks.items()
+        for index, means in enumerate(series)
+    ]
+
+    result = compute_compliance(parts, buses, load_limits(str(tmp_path / "limits.toml")), 2 * WEEK_MS - 1)
+
+    assert result.set_index("bus_id").is_violated.to_dict() == {1: True, 2: False, 3: False}
+    assert result.set_index("bus_id").has_limit.to_dict() == {1: True, 2: True, 3: False}
 
 
 def test_ansi_range_a_is_narrower_above_600_volts():

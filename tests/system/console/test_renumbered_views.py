@@ -78,3 +78,19 @@ def test_voltmeters_at_zero_behind_a_closed_line_show_an_alarm(console, cluster,
     )
     console.open_tab("Alarms")
     expect(console.get_rows("Active alarms", "Unreported opening")).to_contain_text("no supply")
+
+
+def test_profile_starts_at_a_source_that_lacks_the_lowest_id(start_cluster, open_console, tmp_path):
+    feeder = Feeder(node_count=3)
+    end, _, head = feeder.nodes
+    feeder.elements[feeder.source]["node"] = head
+    feeder.add_voltage_sensor(head)
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    cluster = start_cluster("--network", tmp_path / "network.json", "--period-ms", PERIOD_MS, "--workers", 2)
+    publish_readings(cluster, PowerFlow(feeder.dataset).simulate_readings())
+    with open_console(cluster) as console:
+        console.search_element(f"bus {end}")
+        expect(console.get_region("Selected bus").get_by_role("heading")).to_have_text(f"bus {end}")
+        expect(console.get_chart("Feeder profile")).to_have_attribute("aria-label", "Chart of 3 voltages")

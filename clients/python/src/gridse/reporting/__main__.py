@@ -10,10 +10,10 @@ from typing import get_args
 from gridse.client import AggregateTable, Client
 from gridse.errors import GridseError
 from gridse.reporting.alarms import read_alarms
+from gridse.reporting.compliance import WEEK_MS
 from gridse.reporting.source import AggregateSource
 from gridse.reporting.voltage_limits import load_limits
 
-_WEEK_MS = 7 * 86_400_000
 _TIMEOUT_S = 60
 _TABLES = (*get_args(AggregateTable), "alarms")
 
@@ -42,7 +42,7 @@ def _parse_arguments() -> argparse.Namespace:
 def _write_output(arguments: argparse.Namespace, source: AggregateSource, path: Path) -> str:
     """Return a summary."""
     end_ms = source.complete_time_ms if arguments.to_ms is None else arguments.to_ms
-    from_ms = max(end_ms - _WEEK_MS, 0) if arguments.from_ms is None else arguments.from_ms
+    from_ms = max(end_ms - WEEK_MS, 0) if arguments.from_ms is None else arguments.from_ms
     if from_ms >= end_ms:
         raise GridseError(f"--from: expected a time before {end_ms}, got {from_ms}")
     source.add_former_elements(from_ms, end_ms)

@@ -7,6 +7,8 @@ import pandas as pd
 
 from gridse.reporting.voltage_limits import VoltageLimits
 
+WEEK_MS = 7 * 86_400_000
+_SERIES_KEYS = ["bus_id", "phase"]
 _SUMS = ["evaluated_ms", "interrupted_ms", "suspect_ms"]
 
 
@@ -21,13 +23,14 @@ def find_level_limits(limits: VoltageLimits, u_rated: pd.Series) -> dict[str, pd
     }
 
 
-def _summarize_part(rows: pd.DataFrame, bus_limits: dict[str, pd.DataFrame]) -> pd.DataFrame:
+def _summarize_part(rows: pd.DataFrame, bus_limits: dict[str, pd.DataFrame], last_ms: int | None) -> pd.DataFrame:
     # The mean of an interval with an interruption says nothing about the supply.
     mean = rows["u_mean_pu"].where(rows["u_min_pu"] > 0)
     duration_ms = rows["duration_ms"].astype("int64")
     columns = {
         "bus_id": rows["bus_id"],
         "phase": rows.get("phase", 0),
+        "week": 0 if last_ms is None else (last_ms - rows["start_time_ms"]) // WEEK_MS,
         "evaluated_ms": mean.notna() * duration_ms,
         "interrupted_ms": mean.isna() * duration_ms,
         "suspect_ms": ((rows["suspect_count"] > 0) & mean.notna()) * duration_ms,
@@ -37,7 +40,7 @@ def _summarize_part(rows: pd.DataFrame, bus_limits: dict[str, pd.DataFrame]) -> 
     for index, limit in enumerate(bus_limits.values()):
         low, high = limit[["low_pu", "high_pu"]].reindex(rows["bus_id"]).to_numpy().T
         columns[f"outside_{index}"] = ((mean < low) | (mean > high)) * duration_ms
-    return _combine_rows(pd.DataFrame(columns).groupby(["bus_id", "phase"]), len(bus_limits))
+    return _combine_rows(pd.DataFrame(columns).groupby([*_SERIES_KEYS, "week"]), len(bus_limits))
 
 
 def _combine_rows(groups: "pd.api.typing.DataFrameGroupBy", range_count: int) -> pd.DataFrame:  # type: ignore[type-arg]
@@ -45,15 +48,32 @@ def _combine_rows(groups: "pd.api.typing.DataFrameGroupBy", range_count: int) ->
     return groups.agg(dict.fromkeys(sums, "sum") | {"lowest_pu": "min", "highest_pu": "max"})
 
 
-def compute_compliance(parts: Iterable[pd.DataFrame], buses: pd.DataFrame, limits: VoltageLimits) -> pd.DataFrame:
-    """Return one row per bus and phase, the worst first. `outside_N` is the time outside the Nth range in ms."""
+def _compute_reference_durations(weeks: pd.DataFrame) -> pd.Series:
+    """Return the time that a share refers to. The earliest week may be a fragment, so it counts like the longest."""
+    series = weeks.groupby(_SERIES_KEYS)
+    is_earliest = weeks["week"] == series["week"].transform("max")
+    return weeks["evaluated_ms"].mask(is_earliest, series["evaluated_ms"].transform("max"))
+
+
+def compute_compliance(
+    parts: Iterable[pd.DataFrame], buses: pd.DataFrame, limits: VoltageLimits, last_ms: int | None = None
+) -> pd.DataFrame:
+    """Return one row per bus and phase, the worst first. `outside_N` is the time outside the Nth range in ms.
+
+    Each week before `last_ms` must meet the shares by itself. Without it, all rows are one week.
+    """
     bus_limits = find_level_limits(limits, buses["u_rated"])
-    summaries = pd.concat(_summarize_part(part, bus_limits) for part in parts)
-    result = _combine_rows(summaries.groupby(["bus_id", "phase"]), len(bus_limits)).reset_index()
-    result = result.join(buses, on="bus_id").assign(is_violated=False, outside_ms=0)
+    summaries = pd.concat(_summarize_part(part, bus_limits, last_ms) for part in parts)
+    weeks = _combine_rows(summaries.groupby([*_SERIES_KEYS, "week"]), len(bus_limits)).reset_index()
+    reference_ms = _compute_reference_durations(weeks)
+    weeks = weeks.assign(is_violated=False, has_limit=False, outside_ms=0)
     for index, limit in enumerate(bus_limits.values()):
-        inside_share = 1 - result[f"outside_{index}"] / result["evaluated_ms"]
-        result["is_violated"] |= inside_share.round(9) < limit["share"].reindex(result["bus_id"]).to_numpy()
-        result["outside_ms"] += result[f"outside_{index}"]
+        share = limit["share"].reindex(weeks["bus_id"]).to_numpy()
+        weeks["is_violated"] |= (1 - weeks[f"outside_{index}"] / reference_ms).round(9) < share
+        weeks["has_limit"] |= ~np.isnan(share)
+        weeks["outside_ms"] += weeks[f"outside_{index}"]
+    series = weeks.groupby(_SERIES_KEYS)
+    verdicts = series.agg({"is_violated": "any", "has_limit": "any", "outside_ms": "sum"})
+    result = _combine_rows(series, len(bus_limits)).join(verdicts).reset_index().join(buses, on="bus_id")
     result["deviation_pu"] = np.maximum(1 - result["lowest_pu"], result["highest_pu"] - 1)
     return result.sort_values(["is_violated", "outside_ms", "deviation_pu"], ascending=False, ignore_index=True)

@@ -71,7 +71,7 @@ def write_report(source: AggregateSource, limits: VoltageLimits, from_ms: int, t
         return rows[~(is_legacy & ~rows["is_line_voltage"] & rows["bus_id"].isin(line_bus_ids))]
 
     parts = map(select_rows, source.read_parts("service_voltages", from_ms, to_ms))
-    compliance = compute_compliance(parts, source.buses, limits)
+    compliance = compute_compliance(parts, source.buses, limits, to_ms)
     first_time, last_time = (pd.Timestamp(time_ms, unit="ms", tz="UTC") for time_ms in (from_ms, to_ms))
     if compliance.empty:
         raise GridseError(f"the cluster has no aggregate from {first_time} to {last_time}")
