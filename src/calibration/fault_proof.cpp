@@ -1,6 +1,9 @@
 #include "calibration/fault_proof.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <ranges>
+#include <set>
 
 #include "calibration/fit.h"
 #include "calibration/plan_elements.h"
@@ -42,6 +45,47 @@ boost::unordered_flat_set<Id> collect_element_ids(const grid::FeederPlan& plan) 
 MeanEstimate estimate_with_ties(const Layout& layout, MeanSnapshot snapshot, const grid::Tolerances& tolerances) {
   for (auto& [voltage, power] : snapshot.boundary_readings) power = {};
   return estimate_mean(layout, add_tie_injections(layout.plan), snapshot, tolerances);
+}
+
+// Returns the IDs of the shunts that may have switched: each of the largest ones alone, and all that have one status.
+std::set<std::vector<Id>> list_shunt_groups(const grid::FeederPlan& plan) {
+  // Each group costs one estimate.
+  constexpr std::size_t kSingleShuntLimit = 8;
+  std::map<Id, double> admittances;
+  std::array<std::set<Id>, 2> ids_by_status;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanAppliance& appliance : zone.appliances) {
+      if (appliance.kind != grid::ApplianceKind::kShunt) continue;
+      admittances[appliance.id] += estimation::compute_magnitude(appliance.admittance);
+      ids_by_status[appliance.is_connected ? 1 : 0].insert(appliance.id);
+    }
+  }
+  std::vector<std::pair<Id, double>> shunts(admittances.begin(), admittances.end());
+  std::ranges::stable_sort(shunts, std::greater(), &std::pair<Id, double>::second);
+  std::set<std::vector<Id>> groups;
+  for (const auto& [id, admittance] : shunts | std::views::take(kSingleShuntLimit)) groups.insert({id});
+  for (const std::set<Id>& ids : ids_by_status) {
+    if (!ids.empty()) groups.emplace(ids.begin(), ids.end());
+  }
+  return groups;
+}
+
+bool has_rejected_shunt(const grid::FeederPlan& plan, const MeanEstimate& estimate) {
+  return std::ranges::any_of(plan.zones, [&](const grid::ZonePlan& zone) {
+    return std::ranges::any_of(zone.appliances, [&](const grid::PlanAppliance& appliance) {
+      return appliance.kind == grid::ApplianceKind::kShunt &&
+             estimate.get_fault_probability(get_row_key(zone, appliance)) > kListedFaultProbability;
+    });
+  });
+}
+
+// `shunt_ids` is ascending.
+grid::FeederPlan switch_shunts(grid::FeederPlan plan, std::span<const Id> shunt_ids) {
+  for (grid::ZonePlan& zone : plan.zones) {
+    for (grid::PlanAppliance& appliance : zone.appliances)
+      appliance.has_wrong_status = std::ranges::binary_search(shunt_ids, appliance.id);
+  }
+  return plan;
 }
 
 }  // namespace
@@ -86,12 +130,34 @@ bool FaultProof::is_covered_by_published_sigma(std::size_t index) const {
              (estimation::kAlternativeSigmaCount + 1) * std::sqrt(averages_.phasors[entry.voltage].variance);
 }
 
+// The sweeps can settle on a rejected sensor although a shunt's other status fits all readings, above all with
+// ammeters, which do not show the sign of a reactive power. That status is no explanation if it gets another row
+// rejected.
+bool FaultProof::is_explained_by_shunts(grid::RowKey key) {
+  // Some phases of a shunt are rejected, or its zone is suspect. The fit has not corrected that status.
+  if (has_rejected_shunt(layout_.plan, estimate_)) return true;
+  if (!estimates_with_switched_shunts_) {
+    estimates_with_switched_shunts_.emplace();
+    for (const std::vector<Id>& ids : list_shunt_groups(layout_.plan))
+      estimates_with_switched_shunts_->push_back(
+          estimate_mean(layout_, switch_shunts(layout_.plan, ids), snapshot_, tolerances_));
+  }
+  const auto is_newly_rejected = [&](const estimation::RowWeight& weight) {
+    return weight.fault_probability > kListedFaultProbability &&
+           estimate_.get_fault_probability(weight.get_key()) <= kListedFaultProbability;
+  };
+  return std::ranges::any_of(*estimates_with_switched_shunts_, [&](const MeanEstimate& estimate) {
+    return estimate.get_fault_probability(key) <= kListedFaultProbability &&
+           std::ranges::none_of(estimate.weights, is_newly_rejected);
+  });
+}
+
 bool FaultProof::is_fault_proven(std::size_t index) {
   const grid::PlanSensor& sensor = layout_.get_sensor(layout_.sensors[index]);
   const grid::RowKey key = layout_.get_key(layout_.sensors[index]);
   const estimation::RowWeight* const weight = estimate_.find_weight(key);
   if (weight == nullptr || weight->fault_probability <= kListedFaultProbability ||
-      suspects_switch_state(estimate_.zones) || estimate_.is_unproven(sensor.id))
+      suspects_switch_state(estimate_.zones) || estimate_.is_unproven(sensor.id) || is_explained_by_shunts(key))
     return false;
   if (is_injection(sensor))
     return weight->fault_probability > kListedOverloadFaultProbability ||

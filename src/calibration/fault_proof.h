@@ -22,6 +22,7 @@ class FaultProof {
 
  private:
   [[nodiscard]] bool is_covered_by_published_sigma(std::size_t index) const;
+  bool is_explained_by_shunts(grid::RowKey key);
 
   const Layout& layout_;
   const Averages& averages_;
@@ -30,6 +31,8 @@ class FaultProof {
   const MeanEstimate& estimate_;
   // Computed for the first rejected flow.
   std::optional<MeanEstimate> estimate_with_ties_;
+  // Computed for the first rejected sensor.
+  std::optional<std::vector<MeanEstimate>> estimates_with_switched_shunts_;
 };
 
 bool suspects_switch_state(std::span<const estimation::ZoneResult> zones);

@@ -1,5 +1,6 @@
 """Runs `gridse estimate` per phase, on readings from `gridse power-flow` or from `gridse generate`."""
 
+import copy
 import json
 from dataclasses import dataclass
 
@@ -149,3 +150,17 @@ def add_noise(network, random):
         for part in "pq":
             sigmas = sensor["power_sigma"] / 2**0.5 if sensor.get("power_sigma") else sensor[f"{part}_sigma"]
             sensor[f"{part}_measured"] = perturb(sensor[f"{part}_measured"], sigmas)
+
+
+def convert_to_phases(dataset, has_symmetric_sensors=False):
+    """Returns the per-phase network of a balanced dataset. By default each of its sensors measures each phase."""
+    data = copy.deepcopy(dataset)
+    for line in data["line"]:
+        line |= {"r0": 3 * line["r1"], "x0": 3 * line["x1"], "c0": line["c1"], "tan0": line["tan1"]}
+    for kind, scale in {} if has_symmetric_sensors else {"voltage": 3**-0.5, "power": 1 / 3}.items():
+        sensors = data[f"asym_{kind}_sensor"] = data.pop(f"sym_{kind}_sensor", [])
+        for sensor in sensors:
+            for key in [name for name in sensor if name.endswith(("_measured", "_sigma"))]:
+                sensor[key] = scale * sensor[key] if key == "u_sigma" else [scale * sensor[key]] * 3
+    document = {"version": "1.0", "type": "input", "is_batch": False, "attributes": {}, "data": data}
+    return document | {"gridse": {"three_phase": True}}

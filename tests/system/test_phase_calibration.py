@@ -1,12 +1,14 @@
 """`gridse calibrate` on per-phase networks."""
 
+import copy
 import json
+import shutil
 
 import numpy as np
 import pytest
 
 from imported_models import BASES, FEEDER, import_model, write_circuit
-from phase_cases import PhaseCase, index_elements, read_document
+from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
 
 HISTORY_LENGTH = 24
 
@@ -88,3 +90,49 @@ def test_corrected_network_is_refused(phase_case, tmp_path):
     files = (tmp_path / "input.json", "--updates", tmp_path / "updates.json", "--output", tmp_path / "output.json")
     process = phase_case.run_gridse("calibrate", *files, "--corrected-network", tmp_path / "network.json", check=False)
     assert process.returncode == 2 and "per-phase network has no corrected form" in process.stderr
+
+
+@pytest.mark.parametrize("load_level", [0.4, 0.55, 0.7])
+def test_capacitor_that_switches_unreported_gets_no_ammeter_listed(
+    phase_case, gridse_binary, reference_data, tmp_path, load_level
+):
+    directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
+    model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
+    network, rng = model.network, np.random.default_rng(1)
+    actual = copy.deepcopy(network)
+    index_elements(actual["data"])[model.get_id("Capacitor.cap1")]["status"] = 0
+    for load in actual["data"]["asym_load"]:
+        load |= {key: [power and load_level * power for power in load[key]] for key in ("p_specified", "q_specified")}
+    truth = phase_case.solve_power_flow(actual)
+    data, line_ids = network["data"], [model.get_id(f"Line.{name}") for name in ("650632", "671692", "692675")]
+    data["asym_voltage_sensor"] = [{"id": 1, "measured_object": model.get_id("rg60"), "u_sigma": 4.8}]
+    data["asym_power_sensor"] = [
+        {"id": 10 + index, "measured_object": load["id"], "measured_terminal_type": 4, "power_sigma": 2e3}
+        for index, load in enumerate(data["asym_load"][1:])
+    ]
+    set_exact_readings(network, truth)
+    ammeter = {"measured_terminal_type": 0, "angle_measurement_type": 0, "i_sigma": 2}
+    data["asym_current_sensor"] = [
+        ammeter | {"id": 2 + index, "measured_object": line} for index, line in enumerate(line_ids)
+    ]
+    snapshots = []
+    for _ in range(60):
+        snapshot = copy.deepcopy({component: rows for component, rows in data.items() if "sensor" in component})
+        add_noise({"data": snapshot}, rng)
+        for sensor in snapshot["asym_current_sensor"]:
+            sensor["i_measured"] = list(
+                index_elements(truth)[sensor["measured_object"]]["i_from"] + rng.normal(0, 2, 3)
+            )
+        snapshots.append(
+            {
+                component: [{key: row[key] for key in row if key == "id" or key.endswith("_measured")} for row in rows]
+                for component, rows in snapshot.items()
+            }
+        )
+    updates = {"version": "1.0", "type": "update", "is_batch": True, "attributes": {}, "data": snapshots}
+    paths = phase_case.write_document("input.json", network), phase_case.write_document("updates.json", updates)
+
+    phase_case.run_gridse("calibrate", paths[0], "--updates", paths[1], "--output", tmp_path / "calibration.json")
+
+    findings = json.loads((tmp_path / "calibration.json").read_text())["findings"]
+    assert "faulty_sensor" not in {finding["kind"] for finding in findings}

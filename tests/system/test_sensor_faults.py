@@ -1,14 +1,16 @@
 """The error bars cover a sensor that is wrong in all its phases, and the loadings cover a listed fault."""
 
+import itertools
 import shutil
 
 import numpy as np
 import pytest
 
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from imported_models import import_model
-from phase_cases import PhaseCase, add_noise, read_document, set_exact_readings
+from phase_cases import PhaseCase, add_noise, convert_to_phases, get_column, read_document, set_exact_readings
 from small_networks import Feeder, find_element
 
 
@@ -58,10 +60,47 @@ def test_loadings_cover_a_listed_fault_of_a_flow_sensor(case, gain):
         assert error < max(6 * estimate.elements[line]["loading_sigma"], 0.05)
 
 
-COMMON_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K330: no hypothesis has all three phases")
+def simulate_head_sensor(gain, load_level):
+    """Returns an unmetered feeder's network with readings, the ID of its head sensor, and the true magnitudes."""
+    feeder = Feeder(40)
+    for line in feeder.lines:
+        feeder.elements[line] |= {"i_n": 600, "c1": 1e-8}
+    for _ in range(3):
+        feeder.add_voltage_sensor(feeder.nodes[0])
+    sensor = feeder.add_power_sensor(feeder.lines[0], 5e4)
+    power = {"p_specified": 3e5 * load_level, "q_specified": 1e5 * load_level}
+    flow = PowerFlow(
+        apply_update(feeder.dataset, {"sym_load": [{"id": load} | power for load in feeder.loads.values()]})
+    )
+    network = apply_update(feeder.dataset, flow.simulate_readings(np.random.default_rng(1)))
+    for key in ("p_measured", "q_measured"):
+        find_element(network, sensor)[key] *= gain
+    return network, sensor, abs(flow.node_voltages)
 
 
-@pytest.mark.parametrize(("gain", "seed"), [pytest.param(0.97, 1, marks=COMMON_FAULT), (1.08, 2)])
+@pytest.mark.parametrize("mode", ["balanced", "phase_sensors", "symmetric_sensors"])
+@pytest.mark.parametrize("load_level", [0.2, 0.3, 0.6])
+@pytest.mark.parametrize("gain", [-1, 1])
+def test_error_bars_cover_a_reversed_head_sensor_above_unmetered_loads(run_gridse, case, mode, load_level, gain):
+    network, sensor, true_magnitudes = simulate_head_sensor(gain, load_level)
+
+    if mode == "balanced":
+        estimate = case.estimate_network(network)
+    else:
+        phase_case, document = (
+            PhaseCase(run_gridse, case.directory),
+            convert_to_phases(network, mode == "symmetric_sensors"),
+        )
+        estimate = phase_case.estimate_network(document, phase_case.solve_power_flow(document))
+
+    magnitudes, sigmas = (get_column(estimate.output["node"], key).T for key in ("u_pu", "u_sigma_pu"))
+    assert not np.any(abs(magnitudes - true_magnitudes) > np.maximum(6 * sigmas, 0.005))
+    # A total leaves the shares of the phases unknown.
+    assert mode == "symmetric_sensors" or np.isfinite(magnitudes).all()
+    assert (sensor in {cause["id"] for cause in estimate.report["causes"]}) == (gain < 0)
+
+
+@pytest.mark.parametrize(("gain", "seed"), [(0.97, 1), (1.08, 2)])
 def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(
     gridse_binary, run_gridse, reference_data, tmp_path, gain, seed
 ):
@@ -105,7 +144,6 @@ def test_loading_covers_a_listed_fault_above_a_load_that_exceeds_its_prior(case,
     assert estimate.suspect_zones or abs(line["loading"] - true_loading) < 6 * line["loading_sigma"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K331: another lateral takes the error")
 def test_loading_of_another_lateral_covers_a_listed_fault(gridse_binary, run_gridse, reference_data, tmp_path):
     directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
     model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
@@ -133,3 +171,52 @@ def test_loading_of_another_lateral_covers_a_listed_fault(gridse_binary, run_gri
         line = estimate.elements[true_line["id"]]
         if line["loading"] is not None and line["loading_sigma"]:
             assert abs(line["loading"] - true_line["loading"]) < max(6 * line["loading_sigma"], 0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K570: the shift does not reach the feeder above")
+def test_error_bars_above_the_busbar_cover_a_reversed_head_sensor(run_gridse, case):
+    feeder = Feeder(40)
+    for line in feeder.lines:
+        feeder.elements[line] |= {"i_n": 600, "r1": 0.05, "x1": 0.03, "c1": 1e-8}
+    feeder.elements[feeder.source]["node"] = supply = feeder.add_node(110e3)
+    feeder.elements[feeder.add_transformer(supply, feeder.nodes[0], 2e7, uk=0.2)]["tap_size"] = 0
+    feeder.add_line(feeder.nodes[0], feeder.add_node())
+    for _ in range(3):
+        feeder.add_voltage_sensor(feeder.nodes[0])
+    sensor = feeder.add_power_sensor(feeder.lines[0], 5e4)
+    network = feeder.simulate_network()
+    for key in ("p_measured", "q_measured"):
+        find_element(network, sensor)[key] *= -1
+    phase_case, document = PhaseCase(run_gridse, case.directory), convert_to_phases(network)
+
+    estimate = phase_case.estimate_network(document, phase_case.solve_power_flow(document), "--zone-size=20")
+
+    if sensor not in {cause["id"] for cause in estimate.report["causes"]}:
+        pytest.fail("the fault is not listed")
+    assert estimate.count_misleading_values() == 0
+
+
+@pytest.mark.parametrize(("meter_index", "gain"), [(8, 18), (14, 14), (29, 14)])
+def test_meter_that_only_the_priors_of_ties_confirm_is_rejected(case, meter_index, gain):
+    mesh = NetworkBuilder()
+    mesh.add_source(busbar := mesh.add_node())
+    for _ in range(2):
+        mesh.add_voltage_sensor(busbar)
+    nodes, meters = [[], [], []], [[], [], []]
+    for feeder, index in itertools.product(range(3), range(30)):
+        line = mesh.add_line(nodes[feeder][-1] if index else busbar, node := mesh.add_node(), 0.1, i_n=10)
+        nodes[feeder].append(node)
+        meters[feeder].append(mesh.add_power_sensor(mesh.add_load(node, 3e4 + 1e4j), 500))
+        if index % 7 == 0:
+            mesh.add_power_sensor(line)
+    for neighbor, index in zip(itertools.cycle([0, 2]), range(29, 3, -4)):
+        mesh.add_line(nodes[1][index], nodes[neighbor][index], 0.5, i_n=10)
+    network = apply_update(mesh.dataset, PowerFlow(mesh.dataset).simulate_readings(np.random.default_rng(1)))
+    for key in ("p_measured", "q_measured"):
+        find_element(network, meters[1][meter_index])[key] *= gain
+    case.tolerances = {"resistance": 0, "impedance": 0.06, "instrument": 0.002, "sensor_fault": 0.0025}
+
+    estimate = case.estimate_network(network, "--zone-size=10")
+
+    assert estimate.rejected_sensor_ids == {meters[1][meter_index]}
+    assert estimate.suspect_zones == []

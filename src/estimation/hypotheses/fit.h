@@ -67,10 +67,12 @@ struct Hypothesis {
   Hypothesis& add_common_error(const TreeModel& model, std::size_t index, double variance);
   Hypothesis& add_observation(Direction direction, double value, double variance);
 
-  // Two hypotheses about one element exclude each other.
+  // Two hypotheses about one element exclude each other. The fault of a whole sensor and that of one of its phases
+  // would both cancel the same observation.
   [[nodiscard]] bool excludes(const Hypothesis& other) const {
-    return cause && other.cause && cause->element_id == other.cause->element_id &&
-           cause->conductor == other.cause->conductor;
+    if (!cause || !other.cause || cause->element_id != other.cause->element_id) return false;
+    return cause->conductor == other.cause->conductor ||
+           (cause->kind == CauseKind::kSensorFault && std::min(cause->conductor, other.cause->conductor) == 0);
   }
 };
 

@@ -8,20 +8,26 @@
 namespace gridse::estimation {
 namespace {
 
-// Returns the most probable form of the fault of each flow reading whose forms together are probable.
+// Returns the most probable form of the fault of each flow reading whose forms together are probable. If that
+// is the fault of one phase, the readings may not refute one of the whole sensor either.
 std::vector<const ScoredCandidate*> list_flow_faults(const Selection& selection) {
   std::vector<const ScoredCandidate*> faults;
   for (const Competition& competition : selection.competitions) {
     std::map<Index, std::pair<const ScoredCandidate*, double>> probabilities;  // by node
     for (const ScoredCandidate& score : competition.candidates) {
-      const Anomaly* const anomaly = score.candidate->compact_form;
-      if (anomaly == nullptr || anomaly->get_kind() != CauseKind::kSensorFault || anomaly->get_quantity() != kExport)
-        continue;
-      probabilities.try_emplace(anomaly->get_node(), &score, 0).first->second.second +=
+      if (!is_flow_fault(*score.candidate)) continue;
+      probabilities.try_emplace(score.candidate->node, &score, 0).first->second.second +=
           compute_exponential(score.log_evidence - competition.log_evidence);
     }
     for (const auto& [node, entry] : probabilities) {
-      if (entry.second > kSuspectProbability) faults.push_back(entry.first);
+      if (entry.second <= kSuspectProbability) continue;
+      faults.push_back(entry.first);
+      const Cause& cause = *entry.first->candidate->cause;
+      const auto ganged = std::ranges::find_if(competition.candidates, [&](const ScoredCandidate& score) {
+        return score.candidate->excludes(*entry.first->candidate) &&
+               score.candidate->cause->conductor < cause.conductor;
+      });
+      if (ganged != competition.candidates.end()) faults.push_back(&*ganged);
     }
   }
   return faults;

@@ -34,6 +34,16 @@ bool is_excluded(const Explanation& explanation, const Hypothesis& hypothesis) {
   });
 }
 
+// Returns the candidates that could stand in place of selection.explanation.anomalies[index].
+std::span<const Hypothesis> select_rivals(const Selection& selection, std::size_t index) {
+  const std::span<const Hypothesis> candidates = selection.candidates;
+  const Hypothesis& anomaly = *selection.explanation.anomalies[index];
+  if (anomaly.cause) return candidates;
+  const bool is_level_change =
+      anomaly.equations[0].direction[0].unknown >= selection.explanation.fixed->get_model().get_sum_unknown(0);
+  return candidates.last(is_level_change ? selection.level_rival_count : 0);
+}
+
 Explanation remove_anomaly(Explanation explanation, std::size_t index) {
   explanation.anomalies.erase(explanation.anomalies.begin() + static_cast<std::ptrdiff_t>(index));
   return explanation;
@@ -61,7 +71,9 @@ std::vector<ScoredCandidate> list_ranking(FittedExplanation&& rest, std::span<co
   return ranking;
 }
 
-std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates, Explanation& explanation) {
+std::vector<Competition> select_anomalies(Selection& selection) {
+  const std::span<const Hypothesis> candidates = selection.candidates;
+  Explanation& explanation = selection.explanation;
   std::vector<Competition> competitions;
   bool has_changed = true;
   for (int round = 0; round < kRoundLimit && std::exchange(has_changed, false); ++round) {
@@ -82,12 +94,13 @@ std::vector<Competition> select_anomalies(std::span<const Hypothesis> candidates
     has_changed = explanation.anomalies.size() != count;
     competitions.assign(explanation.anomalies.size(), {});
     for (std::size_t index = 0; index < competitions.size(); ++index) {
-      if (!explanation.anomalies[index]->cause) continue;
+      const std::span<const Hypothesis> rivals = select_rivals(selection, index);
+      if (rivals.empty()) continue;
       auto& [ranking, log_total] = competitions[index];
       Explanation reduced = remove_anomaly(explanation, index);
       FittedExplanation rest{reduced};
       const double own_gain = log_evidence - rest.fit.get_log_evidence();
-      ranking = rank_candidates(std::move(rest), candidates, std::max(own_gain, 0.0) + kCompetitorLogOdds);
+      ranking = rank_candidates(std::move(rest), rivals, std::max(own_gain, 0.0) + kCompetitorLogOdds);
       log_total = refine_anomalies({}, reduced);
       for (const ScoredCandidate& score : ranking) log_total = add_logarithms(log_total, score.log_evidence);
       if (ranking.empty() || ranking[0].log_evidence < log_evidence + kSmallestGain) continue;
@@ -203,7 +216,7 @@ double refine_anomalies(std::span<const Member> pool, Explanation& explanation) 
 
 void select_explanation(Selection& selection) {
   Explanation start = selection.explanation;
-  selection.competitions = select_anomalies(selection.candidates, selection.explanation);
+  selection.competitions = select_anomalies(selection);
   std::erase_if(start.anomalies,
                 [&](const Member& member) { return std::ranges::count(selection.explanation.anomalies, member) > 0; });
   selection.explanation = merge_competitors(std::move(selection.explanation), selection.competitions);

@@ -43,6 +43,9 @@ struct Competition {
 struct Selection {
   ScratchVector<Anomaly> joints;         // the compact forms of some candidates
   ScratchVector<Hypothesis> candidates;  // those that the readings support, which `competitions` refer to
+  // So many at the end of `candidates` compete with a change of a load level, which is one of them. Any gain error of
+  // a lone flow sensor would, and then no overload of unmetered loads could show.
+  std::size_t level_rival_count = 0;
   // One for each anomaly, and then that of the additions.
   std::vector<Competition> competitions;
   // Each anomaly has the evidence of its competitors too.

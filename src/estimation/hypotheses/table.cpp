@@ -24,12 +24,20 @@ Selection HypothesisTable::explain_readings(std::vector<Member> observations) co
   screen_anomalies(fit, selection.joints, kAdditionLogOdds, supported);
   std::vector<Hypothesis> others;
   if (is_per_phase) others = screen_phase_anomalies(*this, selection.joints, fit, kAdditionLogOdds);
+  const auto add_candidates = [&](std::span<const Hypothesis> hypotheses) {
+    const std::size_t count = selection.candidates.size();
+    std::ranges::copy_if(hypotheses, std::back_inserter(selection.candidates),
+                         [&](const Hypothesis& hypothesis) { return fit.compute_gain(hypothesis) > kAdditionLogOdds; });
+    return selection.candidates.size() - count;
+  };
   selection.candidates.reserve(supported.size() + others.size() + level_changes.size());
   for (const Anomaly* const anomaly : supported) selection.candidates.push_back(anomaly->create_hypothesis());
-  for (const std::vector<Hypothesis>* hypotheses : {&std::as_const(others), &level_changes}) {
-    std::ranges::copy_if(*hypotheses, std::back_inserter(selection.candidates),
-                         [&](const Hypothesis& hypothesis) { return fit.compute_gain(hypothesis) > kAdditionLogOdds; });
-  }
+  add_candidates(others);
+  if (is_per_phase) add_candidates(list_ganged_faults(channels, nodes));
+  const std::size_t level_count = add_candidates(level_changes);
+  // Meters leave no doubt about a reversed sensor, so it only matters as a rival of the priors' common errors.
+  if (const std::size_t count = level_changes.empty() ? 0 : add_candidates(list_reversals(channels, nodes)); count > 0)
+    selection.level_rival_count = level_count + count;
   select_explanation(selection);
   return selection;
 }

@@ -3,6 +3,7 @@
 // The linear model of one feeder in one snapshot, with all its hypotheses (docs/hypotheses.md).
 
 #include "estimation/hypotheses/search.h"
+#include "estimation/hypotheses/sensor_faults.h"
 #include "estimation/hypotheses/tie_records.h"
 #include "estimation/rows/feeder_model.h"
 #include "estimation/rows/phase_moves.h"
@@ -52,6 +53,7 @@ struct HypothesisTable {
   ScratchVector<SupplyReadings> supplies;  // by node, of its subtree
   bool is_per_phase = false;
   std::span<const PhaseMove> phase_moves;
+  std::vector<SensorChannel> channels;  // in a balanced plan only those with a sign
 
   // Starts from the anomalies `observations`.
   [[nodiscard]] Selection explain_readings(std::vector<Member> observations = {}) const;

@@ -150,7 +150,8 @@ class TableBuilder {
                           .anomalies = std::move(anomalies_),
                           .supplies = std::move(supplies_),
                           .is_per_phase = model_.is_per_phase(),
-                          .phase_moves = model_.phase_moves};
+                          .phase_moves = model_.phase_moves,
+                          .channels = std::move(channels_)};
     add_load_factors(factors, table);
     for (const TableTie& tie : table.ties) {
       if (tie.other_node != kNoIndex && nodes_[tie.leaf].is_closed)
@@ -363,8 +364,14 @@ class TableBuilder {
     const double potential = square(magnitude) / 2;
     blocks_[node].bus.top_left += Matrix2::create_symmetric(1 / variance, 0, 0);
     blocks_[node].bus_right_side.top[0] += potential / variance;
-    add_anomaly(CauseKind::kSensorFault, sensor_id, node, kPotential, odds)
-        .add_fault(1, potential, variance, square(magnitude) * row.fault_variance[0]);
+    add_gain_fault(
+        {sensor_id, node, kPotential, 1, potential, variance, square(magnitude) * row.fault_variance[0], odds});
+  }
+
+  void add_gain_fault(const SensorChannel& channel) {
+    add_anomaly(CauseKind::kSensorFault, channel.sensor_id, channel.node, channel.quantity, channel.fault_odds)
+        .add_fault(channel.weights, channel.value, channel.variance, channel.fault_variance);
+    if (channel.has_sign || model_.is_per_phase()) channels_.push_back(channel);
   }
 
   // Returns the power that the child of the row's branch exports, by the reading alone.
@@ -432,8 +439,8 @@ class TableBuilder {
     // A wrong ratio or polarity leaves the power factor right.
     const Vector2 along = to_vector(normalize(power)) / variances;
     const double variance = 1 / sum_entries(along * to_vector(normalize(power)));
-    add_anomaly(CauseKind::kSensorFault, sensor_id, node, kExport, get_fault_odds(row) / 2)
-        .add_fault(to_complex(along * variance), std::sqrt(squared_power), variance, fault_variance);
+    add_gain_fault({sensor_id, node, kExport, to_complex(along * variance), std::sqrt(squared_power), variance,
+                    fault_variance, get_fault_odds(row) / 2, row.kind < RowKind::kGlobalCurrent});
   }
 
   void add_balance(Index node, const RowSource& source, const Row& row, Complex admittance, bool is_reading,
@@ -578,6 +585,7 @@ class TableBuilder {
   std::vector<Index> backfed_legs_;      // appliance indices in the zone that add_rows visits
   std::vector<double> backfeed_sigmas_;  // by sensor of that zone
   ScratchVector<Anomaly> anomalies_;
+  std::vector<SensorChannel> channels_;
   std::array<BalanceWeights, kFactorCount> factors_;
   // By node.
   std::span<const TableNode> nodes_ = layout_->nodes;

@@ -121,9 +121,17 @@ bool is_revocable_rejection(const Row& row) { return row.is_rejected() && row.pr
 
 bool is_refutable(const Row& row) { return row.prior_odds > 0 || row.is_pseudo_observation(); }
 
-// On the trunk, such a verdict may rest on the priors of the boundaries.
+// Of an injection reading about its prior.
+double compute_prior_chi_square(const Row& row) {
+  return sum_entries((row.value - row.fallback) * (row.value - row.fallback) / (row.fault_variance + row.variance));
+}
+
+// It is rejected, or accepted far from its prior. On the trunk, either verdict may rest on the priors of the
+// boundaries.
 bool is_contradicted_injection(const Row& row) {
-  return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
+  return row.kind == RowKind::kInjection && row.prior_odds < 1 &&
+         (row.is_rejected() ||
+          (row.fault_class == grid::Tolerance::kSensorFault && compute_prior_chi_square(row) > kSuspectChiSquare));
 }
 
 // A level can rule out a gross fault of a flow, and still leave a smaller one that the next level shows.
@@ -156,8 +164,7 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
     const Vector2 squares = (row.value - row.fallback) * (row.value - row.fallback);
     // A meter that reads 0 is this many standard deviations from its prior.
     constexpr double kUnusualSigmaCount = kDefaultLoadLevel / kSmallestLoadSpread;
-    const bool is_unusual =
-        row.is_rejected() || sum_entries(squares / (row.fault_variance + row.variance)) > square(kUnusualSigmaCount);
+    const bool is_unusual = row.is_rejected() || compute_prior_chi_square(row) > square(kUnusualSigmaCount);
     return (is_unusual && sum_entries(squares) > visible_square) || row.fault_variance[0] > large_square;
   }
   if (boundaries.count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) return true;
