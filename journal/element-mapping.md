@@ -27,3 +27,7 @@ None of the rejected options was built or measured.
 Only the omission was built.
 
 **What remains.** A source that names no model, and whose frame fits only a model that has left the history, is believed. Releases up to 0.4.0 stored no mapping, so readers match those files again.
+
+K320 is open. Storing those mappings at the upgrade was considered, and not built. Snapshots are skipped while the upgrade runs, and it would parse every earlier model.
+It would also refuse each unnamed change and partial frame of a site that has ever renumbered, from the first start on, and no sender can prepare for that, because 0.4.0 refuses `model_version`.
+Storing them afterwards, only for requests that name a model, would fix the 400, and needs a new kind of topology version.

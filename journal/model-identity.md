@@ -22,8 +22,8 @@ Such a pair is *ambiguous*. If the file gives the new element the old one's curr
 The first version accepted a wrong activation among 500 networks without any label. My first guess was a line that kept its ID and one terminal by coincidence, so once an ID of a component
 appears to have moved, every match of that component that rests on IDs alone is ambiguous too. That did not fix the seed. A line that seems removed is now ambiguous as well: its ID may have gone to a node.
 
-**What remains.** The ambiguous pairs are checked against the states at the start of the request. A change to such an element in the seconds until the append is not carried over, like one to a removed element.
-Without any name or external ID, a renumbering that maps the network onto itself is invisible. Alarms and a bus's history follow IDs.
+**What remains.** A [later change](bugs/activation-loses-late-switching.md) of an ambiguous element repeats the check.
+Without any name or external ID, a renumbering that maps the network onto itself is invisible.
 
 **Test.** `ElementMatchingTest` converts 500 random networks for each of five kinds of labels, before and after an added spur, a removed line and a reversed line. Every accepted activation must have each open point at its own end of its own line.
 

@@ -31,7 +31,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 |---|---|
 | Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
-| Activation | J4; of J23, a renumbering without labels that looks like an edit |
+| Activation | Of J23, a renumbering without labels that looks like an edit |
 | Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
 | Outages | The fix of [etcd's collapse](bugs/etcd-collapses-at-four-million.md) is not confirmed on many machines; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
 | Planning | workflow-13, reported-13 and 17. An import's comparison still solves its own translation. |

@@ -104,18 +104,6 @@ void compare_elements(const Model& current, const Model& next, const grid::Renum
   difference["elements"] = std::move(elements);
 }
 
-// Counts the current elements that may exist in the new model, but have no successor there.
-std::size_t count_unidentified_elements(const grid::ElementMatching& matching) {
-  const grid::ElementMapping mapping = matching.make_mapping();
-  std::set<Id> ids;
-  for (const auto& [id, next_id] : matching.ambiguous_pairs) {
-    if (!mapping.find_successor(id) || matching.removed_elements.contains(id)) {
-      ids.insert(id);
-    }
-  }
-  return ids.size();
-}
-
 Json compare_streams(const grid::SensorCatalog& current, const grid::SensorCatalog& next,
                      const grid::ElementMapping& mapping) {
   Json streams = {{"added", Json::array()}, {"removed", Json::array()}, {"changed", Json::array()}};
@@ -156,7 +144,7 @@ Json compare_models(grid::Network current, grid::Network next, const grid::Topol
   const Model next_model(std::move(next));
   Json difference;
   compare_elements(current_model, next_model, renumbering, difference);
-  difference["unidentified_count"] = count_unidentified_elements(matching);
+  difference["unidentified_count"] = matching.list_unidentified_ids().size();
   difference["changes_ids"] = !renumbering.empty();
   difference["streams"] = compare_streams(current_model.catalog, next_model.catalog, matching.make_mapping());
   difference["settings"] = compare_settings(current_model.network, next_model.network);

@@ -68,6 +68,8 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   if (request.matching) {
     *message.mutable_renumbering() = encode_renumbering(request.matching->renumbering);
     *message.mutable_removed_elements() = encode_removed_elements(request.matching->removed_elements);
+    const std::vector<Id> unidentified_ids = request.matching->list_unidentified_ids();
+    message.mutable_unidentified_ids()->Assign(unidentified_ids.begin(), unidentified_ids.end());
     message.set_has_declared_feeders(request.matching->has_declared_feeders);
   }
   message.set_named_model_version(request.named_model_version);
@@ -127,9 +129,10 @@ void TopologyClient::handle_reply(const std::string& coordinator, const Topology
                  "the gateway was paused or disconnected for longer than request IDs are remembered, so the request "
                  "may be outdated; if it is new, repeat it with the same request_id"});
   } else if (reply.needs_restored_states()) {
-    finish_call(reply.call_id(), {.status = IngestStatus::kUnavailable,
-                                  .message = "a later version has replaced the rollback's restored states",
-                                  .needs_restored_states = true});
+    finish_call(reply.call_id(),
+                {.status = IngestStatus::kUnavailable,
+                 .message = "a later version has replaced the states that the activation was checked with",
+                 .needs_restored_states = true});
   } else if (reply.is_queue_full()) {
     const auto call = calls_.find(reply.call_id());
     // Not kOverloaded, which promises that nothing changes: an earlier copy of the request may be recorded.

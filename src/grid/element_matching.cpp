@@ -508,6 +508,15 @@ class Matcher {
 
 }  // namespace
 
+std::vector<Id> ElementMatching::list_unidentified_ids() const {
+  const ElementMapping mapping = make_mapping();
+  std::set<Id> ids;
+  for (const auto& [id, next_id] : ambiguous_pairs) {
+    if (!mapping.find_successor(id) || removed_elements.contains(id)) ids.insert(id);
+  }
+  return {ids.begin(), ids.end()};
+}
+
 ElementMatching match_elements(const Network& current, const Network& next, RemovedElements removed_elements) {
   const ElementIndex current_index(current);
   const ElementIndex next_index(next);

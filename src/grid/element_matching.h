@@ -31,6 +31,8 @@ struct ElementMatching {
   bool has_declared_feeders = false;
 
   [[nodiscard]] ElementMapping make_mapping() const { return ElementMapping(renumbering, has_declared_feeders); }
+  // Returns the current elements that may exist in the new model, but have no successor there, in ascending order.
+  [[nodiscard]] std::vector<Id> list_unidentified_ids() const;
 };
 
 // `removed_elements` are those of `current`. One that returns unchanged continues itself.

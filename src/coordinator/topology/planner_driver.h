@@ -32,7 +32,7 @@ class PlannerDriver {
     return planner_->validate_update(update_json);
   }
   [[nodiscard]] bool has_element(Id id) const { return planner_->has_element(id); }
-  // Only its methods that do not depend on the states may be called.
+  // While a task is running, only its methods that do not depend on the states may be called.
   [[nodiscard]] std::shared_ptr<const TopologyPlanner> get_planner() const { return planner_; }
   [[nodiscard]] const std::shared_ptr<const Directory>& get_directory() const { return planner_->get_directory(); }
   // It is that of get_read_version().

@@ -548,6 +548,15 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
       (discards_states ? driver.is_task_running() : !driver.is_ready(head.version()))) {
     return;
   }
+  // The gateway must compare that state with the new file's again, because no element inherits it.
+  if (!discards_states &&
+      driver.get_planner()->has_later_change(
+          {request.unidentified_ids().data(), static_cast<std::size_t>(request.unidentified_ids_size())},
+          request.restored_version())) {
+    requests_.request_restored_states(request.call_id());
+    context_.trigger.schedule_run();
+    return;
+  }
   std::shared_ptr<TopologyPlanner> planner;
   try {
     planner = loader_.find_planner(request.model());

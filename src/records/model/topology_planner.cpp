@@ -122,6 +122,7 @@ void TopologyPlanner::set_first_version(TopologyVersion version, std::string_vie
 
 void TopologyPlanner::add_next_version(std::string_view update_json) {
   for (const grid::ElementChange& change : steps_.emplace_back(parse_update(update_json))) {
+    change_versions_[change.id] = get_last_version();
     if (change.tap_pos) {
       tap_change_versions_[change.id] = get_last_version();
     }
@@ -153,6 +154,13 @@ std::vector<std::string> TopologyPlanner::list_area_states(TopologyVersion versi
     states[area] = states_.encode_area_states(area);
   }
   return states;
+}
+
+bool TopologyPlanner::has_later_change(std::span<const Id> ids, TopologyVersion version) const {
+  return std::ranges::any_of(ids, [&](Id id) {
+    const auto change = change_versions_.find(id);
+    return change != change_versions_.end() && change->second > version;
+  });
 }
 
 RetainedStates TopologyPlanner::compute_retained_states(TopologyPlanner& previous, SwitchStates switch_states,

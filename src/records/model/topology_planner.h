@@ -62,6 +62,8 @@ class TopologyPlanner {
   // Returns AreaConditions.states of each area, or none if `version` has been discarded.
   std::vector<std::string> list_area_states(TopologyVersion version);
 
+  // Whether a version after `version`, which must not precede the first, has set a state of one of `ids`.
+  [[nodiscard]] bool has_later_change(std::span<const Id> ids, TopologyVersion version) const;
   // Returns those from the last version of `previous`, whose SwitchTable has `switch_states`. `restored_update_json`
   // applies to the elements that `previous` lacks, and to the taps that no change after `restored_version` has set.
   // That version must not precede the first one of `previous`.
@@ -93,6 +95,8 @@ class TopologyPlanner {
   std::deque<grid::TopologyChange> steps_;
   // By transformer ID: the last version that has set its tap_pos, even to the same position.
   std::map<Id, TopologyVersion> tap_change_versions_;
+  // By element ID: the last version that has set any of its states.
+  std::map<Id, TopologyVersion> change_versions_;
 };
 
 }  // namespace gridse::protocol

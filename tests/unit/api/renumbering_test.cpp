@@ -88,6 +88,28 @@ TEST_F(RenumberingTest, PendingChangeIsRefused) {
   EXPECT_THAT(list_open_lines(), testing::ElementsAre(shift_id(ThreeFeederNetwork::kTieId)));
 }
 
+TEST_F(RenumberingTest, ActivationIsRefusedIfAnUnidentifiedLineIsOpenedAfterItsCheck) {
+  const Id line_id = ThreeFeederNetwork::get_line_id(0, 100);
+  activate_model(network.get_network());
+  const grid::Network revision =
+      grid::renumber_network(network.get_network(), [=](Id id) { return id == line_id ? 9'999'999 : id; });
+  bool is_activation_delayed = true;
+  bool is_activation_sent = false;
+  lose_messages([&](const std::string&, const protocol::Envelope& message) {
+    is_activation_sent |= message.topology_request().has_model();
+    return is_activation_delayed && message.topology_request().has_model();
+  });
+  const Exchange& activation =
+      start_request({"POST", "/v1/models?request_id=late", {}, net::share_bytes(grid::format_network(revision))}, 1);
+  ASSERT_TRUE(simulation.run_until([&] { return is_activation_sent; }, Duration(10'000)));
+  ASSERT_EQ(post_body("/v1/topology/changes", make_change(line_id)).status, 200);
+  is_activation_delayed = false;
+  ASSERT_TRUE(simulation.run_until([&] { return activation.is_finished; }, Duration(10'000)));
+  EXPECT_EQ(activation.status, 400);
+  EXPECT_THAT(activation.body, HasSubstr("could move to another element"));
+  EXPECT_THAT(list_open_lines(), testing::Contains(line_id));
+}
+
 TEST_F(RenumberingTest, ChangeNamesItsModelOnlyIfItsIdHasChangedItsMeaning) {
   const Id first_id = ThreeFeederNetwork::get_line_id(0, 100);
   const Id second_id = ThreeFeederNetwork::get_line_id(1, 100);
