@@ -65,7 +65,7 @@ The largest error was 1.02 pu. I did not examine it; a switching that an outage 
 The run with held meters skipped seven snapshots, had six late ones and once withheld a bus. Its RMS error was 1.7e-3 pu, and etcd did not collapse.
 
 **The promise checker** observed the third run. Six observers of whole areas passed. The two that solve one substation each passed every covered check but **`standard_deviations`**, which 20 of 54 and 5 of 55 comparisons violated.
-The relative sigma of 1 to 2,369 buses differed from the reference's by 0.6 to 39, where the limit is 0.1 or 0.02. All but one of the ten printed differences are positive. The cause is unknown: the estimator, the faster tree, or the checker's fixed neighbors.
+The relative sigma of 1 to 2,369 buses differed from the reference's by 0.6 to 39, where the limit is 0.1 or 0.02. All but one of the ten printed differences are positive. A small cluster later showed the same, and there [the checker was wrong](bugs/observer-trusts-area-weights.md).
 No older commit was compared, and the records are gone. The observers of the run with held meters had no verdict yet when the machines were stopped.
 
 The second run, at 6.2 times the limit:

@@ -58,7 +58,6 @@ At 44988500, under 774 faults, nothing was lost, changed, reordered or filled in
 
 The run before it logged an undated switching a day early, while one store's clock was behind and another was cut off. That is fixed, apart from a gateway and all coordinators that start while the stores disagree.
 At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516), with 562 estimates under kills, pauses and late frames.
-At 4 million buses, both solving observers [failed `standard_deviations`](one-core-machines.md#4-million-buses-on-450-machines). That is undiagnosed, has no test, and may be a regression. Repeat it first with small areas, also on `9549eddd`.
 
 ## Leads
 

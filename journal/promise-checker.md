@@ -94,7 +94,7 @@ etcd write. Afterwards it reads the weights of each estimate, for which a gatewa
 | 3 | Every outcome again from both gateways, against the bytes read during the run | The same, from three gateways | |
 | 4 | `latest` and events | The same, also at the moment of publication | |
 | 5 | Outcomes and statuses. `last_fresh_snapshot_id` once the zone has been fresh in the area | The same, and missing streams and observability | If every area has a record: the count and the sum of their bus IDs |
-| 6 | In area 0, the audit. It shows a substation that the reduction tree counted twice | In part: the weights, and each compared σ lies between those of the two solves, which differ by 1% at some buses and by far more at most | |
+| 6 | In area 0, the audit. It shows a substation that the reduction tree counted twice | In part: the weights, and each compared σ is at least that of the first solve. Above that of the second, [a reading's error must explain it](bugs/observer-trusts-area-weights.md) | |
 | 7 | The log's order, unique `request_id`s and `too_late_for`, but not the acknowledgements | The same | |
 | 8 | Every snapshot | The same | |
 | 9 | In area 0 | | |

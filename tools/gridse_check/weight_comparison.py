@@ -25,7 +25,7 @@ from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar, convert_power_sensor
 from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
-from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT
+from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT, Weights
 from gridse_check.shift_limits import compute_shift_limits, find_idle_buses
 
 MEAN_TOLERANCE_SIGMAS = 0.01
@@ -426,17 +426,17 @@ class WeightComparison:
         }
         return _summarize_margins("fault probability", margins, "faulty or pseudo readings have the wrong probability")
 
-    def _check_widened_buses(self) -> Deviation:
+    def check_widened_buses(self, lower_limits: Weights) -> Deviation:
         """A lower limit of a sigma is at most what the errors of its feeder's readings explain, or an outage."""
         bus_by_node = self._network.bus_by_node
         sigmas = {
             node: math.sqrt(weight.reading.real.variance)
-            for (node, leg), weight in self._weights.items()
+            for (node, leg), weight in lower_limits.items()
             if leg == BUS_LEG and node in bus_by_node and self._is_checked[bus_by_node[node]]
             if self._model.feeder_by_node.get(node) not in self._incomplete_feeder_ids
         }
         rejected_ids = {key for (key, _), weight in self._weights.items() if weight.fault_probability > 0.5}
-        widened_buses = {bus_by_node[node] for node, leg in self._weights if leg == BUS_LEG and node in bus_by_node}
+        widened_buses = {bus_by_node[node] for node, leg in lower_limits if leg == BUS_LEG and node in bus_by_node}
         limits = compute_shift_limits(
             self._documented,
             self._model,
@@ -526,7 +526,7 @@ class WeightComparison:
             self._check_doubted_readings(),
             self._check_load_factors(),
             self._check_certain_readings(),
-            self._check_widened_buses(),
+            self.check_widened_buses(self._weights),
             self._compare_branches(),
             self._check_disputed_branches(),
         ]

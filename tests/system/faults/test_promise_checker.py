@@ -24,7 +24,7 @@ from gridse_check.promises.record import FINAL_READER, Kind, open_record
 from gridse_check.reference.dataset import SENSORS, iterate_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
-from gridse_check.reference.weights import NO_WEIGHT
+from gridse_check.reference.weights import BUS_LEG, COLUMNS, NO_WEIGHT
 
 from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 from .record_editor import VALUE_COLUMNS, RecordEditor
@@ -284,6 +284,27 @@ def test_one_wrong_sigma(editor, factor):
     sigma, bus_id = max((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items())
     editor.set_bus_values({bus_id: {"u_sigma_pu": factor * sigma}})
     assert editor.find_violated_checks() == {Check.STANDARD_DEVIATIONS}
+
+
+@edit_records("observed")
+@pytest.mark.parametrize("factor", [0.5, 100])
+def test_one_wrong_sigma_in_a_scope(editor, factor):
+    rows = get_bus_rows(editor.estimate, editor.zone_bus_ids)
+    sigma, bus_id = max((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items())
+    editor.set_bus_values({bus_id: {"u_sigma_pu": factor * sigma}})
+    assert editor.find_violated_checks() == {Check.STANDARD_DEVIATIONS}
+
+
+@edit_records("observed")
+def test_lower_limit_that_only_the_recomputation_of_one_area_has(editor):
+    entry = dict(zip(COLUMNS, (editor.zone_bus_ids[0], BUS_LEG, 0, 0.01**2, 0, None, 0, 0), strict=True))
+
+    def add_entry(body):
+        for name, value in entry.items():
+            body[name].append(value)
+
+    editor.edit_responses(add_entry, [Kind.WEIGHTS])
+    assert editor.find_violated_checks() == set()
 
 
 @in_modes_with_solve

@@ -8,7 +8,11 @@ between those of the two solves.
 
 A load transfer brings in readings of other scopes' streams. Those are taken from the estimate's stored inputs.
 Impedances are uncertain, so fixed voltages do not fix a flow. A feeder that has a bus with elements that the network
-file lacks is therefore compared only with the second solve.
+file lacks is therefore compared only with the second solve, and so is the neighbor of a fixed bus.
+
+A gateway recomputes the weights of an area as if all others were stale. That changes the probabilities of hypotheses,
+so the lower limits that it lists for the standard deviations are not the estimate's. The published standard deviations
+replace them where they exceed those of the second solve, and a reading's error must explain each.
 """
 
 import cmath
@@ -27,7 +31,9 @@ from gridse_check.promises.grid import Grid, get_element_nodes
 from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.observability import BusStatus
+from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
 from gridse_check.reference.rows import Origin
+from gridse_check.reference.weights import BUS_LEG, Weight, Weights
 from gridse_check.weight_comparison import WeightComparison
 
 DETERMINED_STATUSES = [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY]
@@ -99,6 +105,15 @@ def _cut_dataset(dataset: Dataset, subnetwork: _Subnetwork, values: dict[int, Bu
     return result
 
 
+def _list_wider_sigmas(comparison: Comparison) -> Weights:
+    """Returns, as lower limits, the published standard deviations that exceed the reference's."""
+    published, is_wider = comparison.published, comparison.sigma_ratios > 1 + ONE_PASS_LIMITS.small_sigma
+    return {
+        (published.ids[index], BUS_LEG): Weight(ComplexReading(Scalar(0, published.sigmas[index] ** 2), ABSENT))
+        for index in np.flatnonzero(is_wider)
+    }
+
+
 def compare_subnetwork(
     grid: Grid,
     dataset: Dataset,
@@ -111,6 +126,8 @@ def compare_subnetwork(
     subnetwork = _select_subnetwork(grid, model.feeder_by_node.keys())
     boundary_ids = subnetwork.external - {source["node"] for source in dataset["source"] if source["status"]}
     dataset = _cut_dataset(dataset, subnetwork, values)
+    row_weights = {key: weight for key, weight in (model.weights or {}).items() if key[1] != BUS_LEG}
+    model = replace(model, weights=row_weights)
     local = _align_angles(create_comparison(grid, dataset, model, values), boundary_ids)
     local_limits = ONE_PASS_LIMITS._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
     voltage_deviations = list(local.compare_voltages(local_limits))
@@ -129,21 +146,21 @@ def compare_subnetwork(
     if has_withheld_bus:
         findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] += 1
     else:
-        compared_ids = [node_id for node_id in free_ids if model.feeder_by_node[node_id] not in incomplete_feeder_ids]
+        inner_ids = free_ids - grid.find_neighbors(subnetwork.fixed)
+        compared_ids = [node_id for node_id in inner_ids if model.feeder_by_node[node_id] not in incomplete_feeder_ids]
         voltage_deviations += _select_voltages(conditional, compared_ids).compare_voltages(ONE_PASS_LIMITS)
         findings.coverage["buses solved"] += len(compared_ids)
         findings.coverage["buses compared only with the local solve"] += len(free_ids) - len(compared_ids)
         findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
     is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
     is_overstated &= ~np.isin(conditional.reference.rank_statuses, DETERMINED_STATUSES)
+    weights = WeightComparison(conditional.reference, free_ids, suspect_node_ids, incomplete_feeder_ids)
     return {
         Check.VOLTAGES: voltage_deviations,
         Check.OBSERVABILITY: [conditional.summarize_statuses(is_overstated)],
         Check.STANDARD_DEVIATIONS: [
             *conditional.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=False),
-            *local.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=True),
+            weights.check_widened_buses(_list_wider_sigmas(local)),
         ],
-        Check.WEIGHTS: WeightComparison(
-            conditional.reference, free_ids, suspect_node_ids, incomplete_feeder_ids
-        ).list_deviations(),
+        Check.WEIGHTS: weights.list_deviations(),
     }
