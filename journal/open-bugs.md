@@ -20,7 +20,7 @@
 | K230, K282 | Backfeed is found by rules for the common connections only |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
-| K515, K516 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md). No fix has been tried |
+| K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |
 | K320 | A gap of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
@@ -57,7 +57,7 @@ At 44988500, under 774 faults, nothing was lost, changed, reordered or filled in
 | 2, with telemetry | The previous model's sigmas in the second and third snapshots after an activation | A stated condition, of which the checker exempts only the first snapshot |
 
 The run before it logged an undated switching a day early, while one store's clock was behind and another was cut off. That is fixed, apart from a gateway and all coordinators that start while the stores disagree.
-At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516), with 562 estimates under kills, pauses and late frames.
+At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since fixed), with 562 estimates under kills, pauses and late frames.
 
 ## Leads
 

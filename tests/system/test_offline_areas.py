@@ -121,10 +121,7 @@ def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect
     assert len(estimate.suspect_node_ids) < 0.02 * len(network["node"])
 
 
-INEXACT_FLOWS_IN_AREAS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one pass misses a loop's flow")
-
-
-@pytest.mark.parametrize("area_count", [1, pytest.param(2, marks=INEXACT_FLOWS_IN_AREAS)])
+@pytest.mark.parametrize("area_count", [1, 2])
 def test_line_flows_are_within_one_sigma_of_the_converged_ones(case, area_count):
     case.generate_files("--scale=0.005", "--seed=13", "--snapshots=7", "--switch-every=2")
     case.tolerances = EXACT_MODEL

@@ -1,8 +1,35 @@
 #include "estimation/level/frame_alignment.h"
 
+#include <numeric>
+
 #include "estimation/linear/block_matrix.h"
 
 namespace gridse::estimation {
+namespace {
+
+// Moves `solution` as if all rows outside the factor R had moved by `shift`: by (1 - L L' R' R) shift. A step that the
+// factor itself determines thus stays, and the residuals remain those of an optimum, as the tests of its rows require.
+void shift_outer_rows(MatrixView<const double> factor_rows, std::span<const double> shift, LinearSolution& solution) {
+  const std::size_t size = shift.size();
+  const auto multiply_transposed = [size](MatrixView<const double> rows, const auto& get_weight) {
+    std::vector<double> sums(size);
+    for (std::size_t row = 0; row < rows.row_count; ++row) {
+      const double weight = get_weight(row);
+      for (std::size_t column = 0; column < size; ++column) sums[column] += weight * rows[row][column];
+    }
+    return sums;
+  };
+  const auto multiply_row = [](const double* row, std::span<const double> vector) {
+    return std::inner_product(vector.begin(), vector.end(), row, 0.0);
+  };
+  const MatrixView<const double> root{solution.covariance_root.data(), size, size};
+  const std::vector<double> gradient =
+      multiply_transposed(factor_rows, [&](std::size_t row) { return multiply_row(factor_rows[row], shift); });
+  const std::vector<double> weights = multiply_transposed(root, [&](std::size_t row) { return gradient[row]; });
+  for (std::size_t row = 0; row < size; ++row) solution.steps[row] += shift[row] - multiply_row(root[row], weights);
+}
+
+}  // namespace
 
 boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> variables,
                                                       std::span<const Fragment> fragments) {
@@ -44,6 +71,7 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
            .by_value = Matrix2::create_product(to_vector(rotor)),
            .by_anchor = Matrix2::create_outer_product(to_vector(rotor * value * Complex(0, -1)),
                                                       to_vector(Complex(0, 1) / std::conj(anchor_value))),
+           .value = value,
            .anchor = anchor});
       continue;
     }
@@ -54,6 +82,7 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
          .by_value = Matrix2::create_product(to_vector(scale)),
          .by_anchor = Matrix2::create_conjugate_product(to_vector(value * inverse)) -
                       Matrix2::create_outer_product(to_vector(origin), to_vector(std::conj(scale) * inverse)),
+         .value = value,
          .squared_scale = squared_scale,
          .anchor = anchor});
   }
@@ -125,7 +154,22 @@ void FrameAlignment::transform_directions(const Columns& columns, MatrixView<dou
   }
 }
 
+// The derivatives omit the product of the anchor's rotation and the rest of a step. Returns it as a step of the factor.
+std::vector<double> FrameAlignment::compute_rotation_term(std::span<const double> steps) const {
+  std::vector<double> term(steps.size());
+  for (std::size_t position = 0; position < columns_.size(); ++position) {
+    const Column& column = columns_[position];
+    if (column.anchor == kNoIndex || column.anchor == position) continue;
+    const Complex common_step = get_step(steps, column.anchor) / columns_[column.anchor].value;
+    const Complex rest = get_step(steps, position) - (common_step * column.value);
+    add_vector(to_vector(Complex(0, -common_step.imag()) * rest), &term[kUnknownsPerVariable * position]);
+  }
+  transform_directions(columns_, {term.data(), term.size(), 1});
+  return term;
+}
+
 void FrameAlignment::transform_solution(LinearSolution& solution) const {
+  const std::vector<double> rotation_term = compute_rotation_term(solution.steps);
   const std::size_t size = solution.steps.size();
   for (const Columns* const columns : {&columns_, &phase_columns_}) {
     run_vectorized<4>(
@@ -136,6 +180,8 @@ void FrameAlignment::transform_solution(LinearSolution& solution) const {
       solution.steps[(kUnknownsPerVariable * column) + 1] += (*columns)[column].offset[1];
     }
   }
+  // With phases, the second map omits terms of the same order, and this one alone makes the result worse.
+  if (phase_columns_.empty()) shift_outer_rows(factor_->get_matrix(), rotation_term, solution);
 }
 
 void FrameAlignment::linearize_factor(MatrixView<double> rows) const {

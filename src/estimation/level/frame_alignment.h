@@ -19,7 +19,9 @@
 // first voltage has turned, the step becomes exp(-j t) v - u0 + j t u0. Only the couplings between the phases then have
 // an error of second order in t.
 //
-// Values, residuals and covariances all come from this one map.
+// Values, residuals and covariances all come from this one map. On the way down, the steps also get its largest term of
+// second order, the anchor's rotation times the rest of the step. Without it, a flow that crosses the child would
+// differ from that at its border.
 
 #include <boost/container/small_vector.hpp>
 
@@ -50,6 +52,7 @@ class FrameAlignment {
     // The derivatives of that step.
     Matrix2 by_value = Matrix2::create_identity();
     Matrix2 by_anchor{};
+    Complex value;             // the receiver's linearization point
     double squared_scale = 1;  // w
     Index anchor = kNoIndex;
   };
@@ -58,6 +61,7 @@ class FrameAlignment {
   using Columns = boost::container::small_vector<Column, 16, std::allocator<Column>>;
 
   void align_phases();
+  [[nodiscard]] std::vector<double> compute_rotation_term(std::span<const double> steps) const;
   static void transform_directions(const Columns& columns, MatrixView<double> directions);
   static void multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows);
 
