@@ -47,3 +47,7 @@ The old clients' handshakes saturated the one core of that program, which limite
 **Costs.** A throttled client's transaction takes one more round trip, through the follower. After an outage, its first requests wait for up to 1.5 times the longest interval: 3 s with 200 clients.
 
 **Not done.** The supervisor still restarts a member that has not served for 7 s. Each area's alarms still cost up to three transactions per snapshot.
+
+## On many machines
+
+**The question,** which one machine cannot answer: does the cluster of 4 million buses, whose etcd collapsed in three of four runs, now last ten minutes under faults, and does it recover under load from an overload of etcd that is provoked? That needs the same 450 machines.
