@@ -24,4 +24,5 @@ They have no value, or that of their own voltmeter, which the alarms then judge.
 **Cost.** One more pass over the conductors at each switching of a per-phase network with a de-energized phase. A plan with a backfed conductor gets the column `conductor_is_backfed`; other plans keep their bytes.
 
 **Later (K282).** Any shunt had grounded a star point, and any load a phase. The tracer now compares admittances at the specified powers, so a star behind a large reactor and a lightly loaded cable are backfed.
-A floating wye-delta bank remains: the supply tracer takes each of its coils as excited by one phase. Changing that rule needs to know which star points are grounded, or every single-phase transformer loses its supply with another phase.
+The supply tracer also took each coil of a floating wye-delta bank as excited by one phase, and so the open phase as supplied from the secondary. A star point at which only transformers end now excites its coils only with all of their phases.
+That needs no knowledge of the groundings: one with a line, a shunt or a load keeps the earlier rule, even if it floats too. So does the power flow, which solves that circuit.

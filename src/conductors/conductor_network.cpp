@@ -308,8 +308,8 @@ void ConductorNetwork::mark_backfed_conductors(const Wires& wires, const std::ve
 
 std::vector<bool> ConductorNetwork::update_conductors() {
   const Wires wires = list_closed_wires(statuses_);
-  const std::vector<bool> is_energized =
-      circuit_.tracer.find_energized_conductors(circuit_.get_conductor_count(), wires);
+  const std::vector<bool> is_energized = circuit_.tracer.find_energized_conductors(
+      circuit_.get_conductor_count(), wires, power_flow::SupplyTracer::PartialStars::kNotExcited);
   std::vector<bool> is_connected(circuit_.get_conductor_count());
   for (const auto& wire : wires) is_connected[wire[0]] = true;
   std::vector<Conductor> conductors = classify_conductors(is_energized, is_connected);

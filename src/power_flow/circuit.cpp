@@ -101,6 +101,10 @@ class CircuitBuilder {
     }
     const Index index = circuit_.find_conductor(node, conductor);
     if (index != kGroundIndex) circuit_.is_present[index] = true;
+    if (conductor > grid::kPhaseCount && location_.component != Component::kTransformer &&
+        location_.component != Component::kThreeWindingTransformer) {
+      circuit_.tracer.add_outer_contact(index);
+    }
     return index;
   }
 

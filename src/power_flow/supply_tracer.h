@@ -23,10 +23,16 @@ class SupplyTracer {
   void add_source(Index conductor) { sources_.push_back(conductor); }
   void add_wire(Index first, Index second) { wires_.push_back({first, second}); }
   void add_core(std::vector<Coil> coils);
+  // An element other than a transformer ends at `conductor`. A star point without any floats.
+  void add_outer_contact(Index conductor) { outer_contacts_.push_back(conductor); }
+
+  // Without one of its phases, the coils of a floating star have voltages that depend on their loads.
+  enum class PartialStars : std::uint8_t { kExcited, kNotExcited };
 
   // Returns a flag for each conductor. In `further_wires`, the index `conductor_count` stands for a source.
-  [[nodiscard]] std::vector<bool> find_energized_conductors(
-      Index conductor_count, std::span<const std::array<Index, 2>> further_wires = {}) const;
+  [[nodiscard]] std::vector<bool> find_energized_conductors(Index conductor_count,
+                                                            std::span<const std::array<Index, 2>> further_wires = {},
+                                                            PartialStars partial_stars = PartialStars::kExcited) const;
 
   // A core with one conductor in each of two coils is a wire.
   [[nodiscard]] std::span<const std::array<Index, 2>> get_wires() const { return wires_; }
@@ -34,6 +40,7 @@ class SupplyTracer {
 
  private:
   std::vector<Index> sources_;
+  std::vector<Index> outer_contacts_;
   std::vector<std::array<Index, 2>> wires_;
   std::vector<std::vector<Coil>> cores_;
 };

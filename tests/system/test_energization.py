@@ -14,6 +14,15 @@ DELTA_WYE = """
 new transformer.shop buses=[yard shop] conns=[delta wye] kvs=[12.47 0.48] kvas=[300 300] xhl=5
 new load.shop bus1=shop kv=0.48 kw=15 kvar=4 model=2
 """
+FLOATING_WYE_DELTA = """
+new transformer.shop buses=[yard.1.2.3.4 shop] conns=[wye delta] kvs=[12.47 0.48] kvas=[300 300] xhl=5
+new load.shop bus1=shop conn=delta kv=0.48 kw=30 kvar=4 model=2
+"""
+FLOATING_BANK = "".join(
+    f"new transformer.unit{phase} phases=1 buses=[yard.{phase}.4 shop.{phase}.{phase % 3 + 1}] kvs=[7.2 0.48] kvas=[99 99]\n"
+    for phase in (1, 2, 3)
+)
+SINGLE_PHASED_SHOP = {("yard", 2), ("shop", 1), ("shop", 2), ("shop", 3)}
 GROUNDED_STAR = """
 new load.y bus1=yard.1.2.3.4 kv=12.47 kw=300 model=2
 new reactor.star phases=1 bus1=yard.4 r=1 x={reactance_ohm}
@@ -25,6 +34,12 @@ new load.y bus1=shop kv=12.47 kw={power_kw} model=2
 # The addition, and the phases at its buses that are backfed, and those that are dead.
 CASES = {
     "delta_wye_transformer": (OPEN_PHASE + DELTA_WYE, {("yard", 2), ("shop", 2), ("shop", 3)}, set()),
+    "floating_wye_delta": (OPEN_PHASE + FLOATING_WYE_DELTA, SINGLE_PHASED_SHOP, set()),
+    "floating_bank": (
+        OPEN_PHASE + FLOATING_BANK + "new load.shop bus1=shop conn=delta kv=0.48 kw=30 model=2\n",
+        SINGLE_PHASED_SHOP,
+        set(),
+    ),
     "delta_load": (OPEN_PHASE + "new load.y bus1=yard conn=delta kv=12.47 kw=9 model=2\n", {("yard", 2)}, set()),
     "floating_star": (OPEN_PHASE + "new load.y bus1=yard.1.2.3.4 kv=12.47 kw=9 model=2\n", {("yard", 2)}, set()),
     "spare_wire": (OPEN_PHASE + "new load.y bus1=yard.1 phases=1 kv=7.2 kw=9\n", {("yard", 2)}, set()),
@@ -93,18 +108,6 @@ def test_only_a_conductor_without_voltage_is_deenergized(run_gridse, gridse_bina
             assert magnitude is None and true_magnitude > 0.05
         else:
             assert abs(magnitude - true_magnitude) < (0.05 if key in dead_phases else 4 * sigma)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282: the floating star point counts as a supply")
-def test_phase_that_a_floating_wye_delta_feeds_is_right_or_has_no_value(run_gridse, gridse_binary, tmp_path):
-    addition = """
-        new transformer.shop buses=[yard.1.2.3.4 shop] conns=[wye delta] kvs=[12.47 0.48] kvas=[300 300] xhl=5
-        new load.shop bus1=shop conn=delta kv=0.48 kw=30 kvar=4 model=2
-        """
-    _, phases = estimate_circuit(run_gridse, gridse_binary, tmp_path, OPEN_PHASE + addition)
-
-    _, magnitude, sigma, true_magnitude = phases["yard", 2]
-    assert magnitude is None or abs(magnitude - true_magnitude) < max(0.05, 6 * (sigma or 0))
 
 
 def test_backfed_conductor_has_the_magnitude_of_its_voltmeter(run_gridse, gridse_binary, tmp_path):
