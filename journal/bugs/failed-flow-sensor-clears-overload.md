@@ -17,7 +17,8 @@ With a share of 0.63, a failed sensor gave 0.0 where 0.4 was expected, and a rea
 
 **Result.** None of 40 alarms clears, 20 of them on fresh seeds, and all 40 real recoveries clear.
 
-**What remains (K240).** Below a share of 0.1 the test is off, since solves without any such sensor gave shares of up to 0.03.
+**Later (K240).** Below a share of 0.1 that test is off, since solves without any such sensor gave shares of up to 0.03. `is_fall_unbalanced` needs no prior: it sums the changes of the measured powers at the busbar,
+and doubts the sensor if they show under a third of its fall. It needs a power sensor at the line and at each supplying transformer, so K240 remains for ammeters.
 Load that moves at once to an unmetered feeder of the same transformer, as in an unreported transfer, reads like the failed sensor. It holds the alarm until the transformer's flow falls (K505).
 
 **Found in review.** A transformer's pseudo flow counted as one that had not fallen, and held a real recovery for ever. Only sensors without a pseudo value in both snapshots count now
@@ -29,4 +30,5 @@ Load that moves at once to an unmetered feeder of the same transformer, as in an
 
 **Tests.** `test_head_sensor_that_fails_to_zero_does_not_clear_an_overload` and `test_overload_clears_when_the_transformer_confirms_the_head_sensor`.
 
-**Open.** With up to four clusters on three cores, one of the 12 SimBench alarms cleared in 3 of 28 runs, before and after the review's changes. The readings are equal in every run, so the timing decides. The cause is unknown.
+**The alarm that cleared in one run of ten.** With four clusters on three cores, one of the 12 SimBench alarms cleared in 3 of 28 runs, and later in 1 of 27. In that run every snapshot was published and fresh, and the alarm cleared in the second one after the fault.
+A held alarm is examined again within a budget of four per snapshot, in an order that depends on the snapshot's time, and one examination without a doubt clears it. So the time probably chose a snapshot whose noise passed a marginal test; which test was not traced.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "alarms/busbar_balance.h"
 #include "alarms/evaluation.h"
 #include "alarms/phase_voltages.h"
 #include "calibration/calibration.h"
@@ -27,8 +28,6 @@ constexpr std::array kCauseScales{0.5, 1.5, 5.0, 15.0, 50.0, 150.0, 500.0, 1500.
 constexpr double kTrustedFaultProbability = 1e-12;
 constexpr int kConfirmationSolveLimit = 64;
 constexpr std::size_t kFallenSensorLimit = 3;
-// Other loads change by less within the age of a reference, and a wrong ratio is larger.
-constexpr double kSteepFallShare = 0.2;
 constexpr double kVisibleFallShare = 0.1;
 
 grid::Tolerances get_tolerances(const PublishedFeeders& feeders, bool trusts_sensors) {
@@ -619,6 +618,10 @@ std::set<Id> list_doubted_recoveries(const PublishedFeeders& earlier, const Publ
       return !has_recovered_without_sensor(value) &&
              (is_sensor_doubted || difference > estimation::kVisibleSigmaCount * value.sigma);
     };
+    if (is_scope_complete && is_fall_unbalanced(earlier_solver.inputs, later_solver.inputs, sensor_id)) {
+      doubted_ids.insert(std::views::keys(values).begin(), std::views::keys(values).end());
+      continue;
+    }
     if (is_scope_complete) {
       doubted_ids.merge(list_unseen_falls(earlier_solver, later_solver, sensor_id, values));
     }

@@ -8,6 +8,7 @@ import pytest
 from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import remove_elements, write_dataset
 from gridse_check.simulation import PowerFlow
+from small_networks import find_element
 
 from .harness import wait_until
 from .test_alarm_lost_readings import PERIOD_MS, publish_readings
@@ -142,11 +143,21 @@ ABSORBED_FAULT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K
 
 
 @pytest.mark.parametrize(
-    ("gain", "busbar_power"),
-    [(0, 0), (0.5, 0), (None, 0), (0.5, 1.5e6), (None, 1.5e6), pytest.param(0.5, 5e6, marks=ABSORBED_FAULT)],
-    ids=["zero", "ratio", "healthy", "ratio_beside_load", "healthy_beside_load", "ratio_beside_large_load"],
+    ("gain", "busbar_power", "is_ammeter"),
+    [
+        pytest.param(0, 0, False, id="zero"),
+        pytest.param(0.5, 0, False, id="ratio"),
+        pytest.param(None, 0, False, id="healthy"),
+        pytest.param(0.5, 1.5e6, False, id="ratio_beside_load"),
+        pytest.param(None, 1.5e6, False, id="healthy_beside_load"),
+        pytest.param(0.5, 5e6, False, id="ratio_beside_large_load"),
+        pytest.param(None, 5e6, False, id="healthy_beside_large_load"),
+        pytest.param(0.5, 5e6, True, id="ammeter_beside_large_load", marks=ABSORBED_FAULT),
+    ],
 )
-def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_alarmed_cluster, gain, busbar_power):
+def test_overload_clears_when_the_transformer_confirms_the_head_sensor(
+    start_alarmed_cluster, gain, busbar_power, is_ammeter
+):
     grid = Substation()
     for _ in range(3):
         grid.add_feeder(0.1, meter_interval=100)
@@ -156,15 +167,21 @@ def test_overload_clears_when_the_transformer_confirms_the_head_sensor(start_ala
         grid.add_load(grid.busbar, busbar_power + 0j)
     grid.add_voltage_sensor(grid.busbar, 2e-3)
     grid.add_power_sensor(grid.transformer, 1e5)
-    sensor_id, *_ = (grid.add_power_sensor(head["id"], 2e4) for head in heads)
+    sensor_id = (
+        grid.add_current_sensor(heads[0]["id"], 0.6) if is_ammeter else grid.add_power_sensor(heads[0]["id"], 2e4)
+    )
+    for head in heads[1:]:
+        grid.add_power_sensor(head["id"], 2e4)
 
     def simulate_readings(load_factor, gain):
         truth = copy.deepcopy(grid.dataset)
         for load in truth["sym_load"][1:35]:
             load.update({key: load_factor * load[key] for key in ("p_specified", "q_specified")})
         readings = PowerFlow(truth).simulate_readings(np.random.default_rng(1))
-        reading = next(row for row in readings["sym_power_sensor"] if row["id"] == sensor_id)
-        reading.update({key: gain * reading[key] for key in ("p_measured", "q_measured")})
+        reading = find_element(readings, sensor_id)
+        reading.update(
+            {key: gain * reading[key] for key in reading.keys() & {"p_measured", "q_measured", "i_measured"}}
+        )
         return readings
 
     cluster = start_alarmed_cluster(grid.dataset, simulate_readings(1, 1))
