@@ -46,7 +46,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The estimator per phase](per-phase-estimator.md)
 - [Hypotheses across phases, and error bars for idle loads and hidden sags](hypotheses-across-phases.md)
 - [Covering what a joint or a wrong tie does to other feeders](bus-shifts.md)
-- [Can the output cover events that no sensor shows?](events-without-evidence.md)
+- [Events that no sensor shows, and steps as an input of the estimate](events-without-evidence.md)
 - [The cluster per phase](per-phase-cluster.md)
 
 ## Alarms

@@ -354,3 +354,5 @@ An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, 
 | `RenumberedReadsTest` replaces `RowsFollowTheirElementsThroughARenumbering` | That one required another bus's past by default |
 | `test_renumbered_views.py` replaces `test_trend_omits_the_snapshots_of_an_earlier_model` | That one required a gap for a bus that was only renamed. The new one exchanges two IDs, and checks the values of both trends |
 | The console test expects "the device reports closed" instead of "1", and `expect_doubt` the field `terminals` | The wording was the bug |
+| `test_outage_of_all_generators_is_covered` (K280) estimates a batch | Its single snapshot had the readings of idle generators, which `test_idle_generators_show_no_outage` forbids to cover. The assertion is the same, and it also checks the restoration and line sensors |
+| The last backfeed of K282 moved into `CASES` | Stricter: the phase and the secondary must be backfed, also for a bank of single-phase units |

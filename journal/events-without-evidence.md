@@ -1,6 +1,6 @@
-# Can the output cover events that no sensor shows? (K110, K111)
+# Can the output cover events that no sensor shows? (K110, K111, K280)
 
-All figures are of a separate scorer's simulated feeders with only the substations' sensors, 1,200 scenarios. *Misleading* is over 6 σ and 0.005 pu off without a suspect zone. No estimator was changed for them.
+All figures are of a separate scorer's simulated feeders with only the substations' sensors, 1,200 scenarios. *Misleading* is over 6 σ and 0.005 pu off without a suspect zone.
 
 ## From one snapshot
 
@@ -31,5 +31,46 @@ An outage is a step of the head's flow. A prototype outside the estimator compar
 So a threshold of 6 σ would take the misleading share with such metering from about 10% to 6%. The flagged load steps are real doubt: a customer that stops reads like the outage of its spur.
 But these loads drift by only 2% per snapshot and have no solar plants, so real feeders would be flagged more often.
 
-It was not built. Twins and audits need the step as a stored input, such as a qualifier and a size that the gateway sets like a frozen verdict, with the same durability.
-And no reading ends the doubt except a matching rise, so each large customer that stops would flag its feeder until then. K280 needs the same input.
+## Steps as an input
+
+A step is now part of a reading ([rules](../docs/readings.md#steps)). Only the first option was built; the others were rejected by reasoning.
+
+| Where the history is | Verdict |
+|---|---|
+| **In the gateways, like the verdicts on frozen values** | Chosen. Slices record the step, so twins and audits need no history. The exchange, the keys in etcd, backups and the inheritance by a new model exist already |
+| In a topology version, like kept causes | It needs a published estimate to begin and to end, and each step of the network would be a permanent version |
+| In the workers | Twins and moved feeders would need each other's histories |
+
+| Question | Answer |
+|---|---|
+| A flag, or error bars? | Error bars. A customer that stops, ripple control and an unreported transfer give the same step, and a flag would hold the feeder's alarms. So no step changes a probability, a value or a flag |
+| Which buses? | The subtrees whose share of the specified powers fits the size. A reading records one size, so after a second fall or a partial return it is only an upper bound |
+| Reported switching | A step has a digest of its feeder's counts of supplied buses, closed branches and connected appliances. A slice is cut per plan, and omits a step with another digest. So a late report removes it from the snapshot that it applies to, and a renumbering or a tap does not |
+| Clouds | The threshold follows the sensor's own changes. The first cloud after calm weather exceeds it, but moves no reactive power |
+| Generators (K280) | Only a stop counts, or every cloud would write a verdict per rooftop |
+
+On 3,600 seeds that were not used before, in % of the scenarios with dense, sparse and only the substations' sensors:
+
+| | Before | After |
+|---|---|---|
+| Outages that mislead | 0, 8, 82 | 0, 1, 22 |
+| All events that mislead | 0.1, 0.9, 11.4 | 0.1, 0.3, 6.2 |
+| False flags | 1.5, 1.8, 2.8 | The same |
+
+The aim of 5% is missed: taps and joints alone give about 4. On other seeds, 37 of the 41 outages that remained with only the substations' sensors had lost under 90 kW, at a noise of 21 kW in a difference.
+There, 1 of 1,080 flawless snapshots got an outage's error bars. With only the substations' sensors, so did some supplied buses after a third of the steps of one load, and after 80% of the unreported closures of a tie.
+These three figures are of the first threshold, below.
+
+A threshold of 1.5 times the largest recent change was tried first. Under white noise a false step then starts from an outlier, to which the flow rarely returns, so 0.5% of the readings had one. With 2 it is under 0.05%.
+
+**Cost.** A reading keeps its 40 bytes. A gateway keeps 80 bytes per flow or generator sensor, and writes to etcd when a step begins, changes or ends. A pass scans its readings once more. `FeederInputs` has format 4. The time was not measured.
+
+**What remains.**
+
+- An outage below the threshold, or while no gateway has three earlier changes. Averages before and after the step would find a few more.
+- Growth of the other loads by two thirds of the step reads like the load's return. Any reported switching in the feeder ends a step too.
+- A flow with a loop or another feeder beyond it, as in all but the last part of a split feeder: a switching there would not change its digest.
+- A bus that the substation shares keeps its sigma. That shows only if the head opens, and its reading is then missing.
+- `/inputs` and an exported case do not list the steps, and the promise checker would report their error bars as unexplained.
+
+**Tests.** `test_flow_steps.py`, `test_outage_of_all_generators_is_covered`, `StepDetectorTest` and `FlowStepsTest`.

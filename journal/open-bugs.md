@@ -12,12 +12,11 @@
 
 | Bug | What is known |
 |---|---|
-| K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Earlier readings](events-without-evidence.md) would show three quarters of the outages; that is measured, but not built |
-| K280 | It came with the fix for idle generators. Its alarm is back; covering its buses needs earlier readings as an input of the estimate, as for K110 |
+| K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Steps](events-without-evidence.md) now cover three quarters of the outages. The rest, taps and joints change no reading beyond its noise |
 | K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 135 |
-| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md). On saturated cores, 1 of its 12 alarms also clears in about one run of ten, for an unknown cause and without a test |
+| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
-| K230, K282 | Backfeed is found by rules for the common connections only |
+| K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |
 | K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |

@@ -18,7 +18,7 @@ inline constexpr std::uint32_t kFormatVersionOf = kRecordFormatVersion;
 template <>
 inline constexpr std::uint32_t kFormatVersionOf<TopologyRecord> = 2;
 template <>
-inline constexpr std::uint32_t kFormatVersionOf<FeederInputs> = 3;
+inline constexpr std::uint32_t kFormatVersionOf<FeederInputs> = 4;
 // Format 2 has publication_gaps. A coordinator that ignored them would expire estimates too early.
 template <>
 inline constexpr std::uint32_t kFormatVersionOf<CommitRecord> = 2;

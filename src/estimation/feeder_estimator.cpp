@@ -204,10 +204,10 @@ Mixture mix_hypotheses(const FeederModel& model, const FeederPass& pass, std::sp
                        const Correction& correction) {
   const bool covers_outages = pass.level->get_problem().settings.covers_voltage_faults;
   if (pass.weighing && is_confirmed_by_borders(model, *pass.weighing, zones, correction))
-    return compute_mixture(model, *pass.weighing, zones, correction, covers_outages);
+    return compute_mixture(model, *pass.weighing, pass.readings, zones, correction, covers_outages);
   std::optional<HypothesisTable> table = build_table(model, pass);
   if (!table) return {};
-  return compute_mixture(model, weigh_with_borders(model, *table, zones, correction), zones, correction,
+  return compute_mixture(model, weigh_with_borders(model, *table, zones, correction), pass.readings, zones, correction,
                          covers_outages);
 }
 

@@ -40,7 +40,8 @@ class SliceMessages {
     const Frame& frame = *job.frame;
     const FrameIndex readings(job.is_omitted ? std::span<const grid::SensorReading>() : frame.readings);
     for (const SlicingJob::Delivery& delivery : job.deliveries) {
-      Slice slice = job.is_omitted ? Slice() : delivery.routes->extract_slice(frame.catalog_stream, readings);
+      Slice slice =
+          job.is_omitted ? Slice() : delivery.routes->extract_slice(frame.catalog_stream, readings, frame.steps);
       slice.set_stream(frame.stream);
       slice.set_frame_digest(frame.digest);
       for (const std::string& worker : delivery.workers) {
@@ -173,6 +174,21 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
     return true;
   });
   return outdated_frames;
+}
+
+std::vector<grid::StepSensor> FrameRouter::list_step_sensors(const Frame& frame) {
+  const Receivers* const receivers =
+      frame.snapshot_id > view_.get_decided_snapshot_id() ? find_receivers(frame.snapshot_id) : nullptr;
+  if (receivers == nullptr) {
+    return {};
+  }
+  std::vector<grid::StepSensor> sensors;
+  for (const FeederLayout* feeder : receivers->list_feeders(frame.snapshot_id, frame.stream, {})) {
+    if (const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder->plan())) {
+      routes->append_step_sensors(frame.catalog_stream, sensors);
+    }
+  }
+  return sensors;
 }
 
 bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {

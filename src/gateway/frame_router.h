@@ -23,6 +23,8 @@ struct Frame {
   Index stream = 0;
   Index catalog_stream = 0;
   std::vector<grid::SensorReading> readings;
+  // Of the stream's sensors, ascending. The digest omits them.
+  std::vector<grid::Step> steps;
   Digest digest;
   // To decode the frame again if another model is activated for its snapshot: its body, and the model whose IDs that
   // has.
@@ -71,6 +73,8 @@ class FrameRouter {
   // Called when the view has changed, and periodically.
   void schedule_routing() { trigger_.schedule_run(); }
 
+  // Returns those of the frame's stream, by the plans of its snapshot that are loaded. A decided snapshot has none.
+  std::vector<grid::StepSensor> list_step_sensors(const Frame& frame);
   // Whether `stream` has feeders, and all of them are shed in this snapshot.
   bool is_stream_shed(SnapshotId snapshot_id, Index stream);
   // Whether the routes of all feeders have been loaded once.

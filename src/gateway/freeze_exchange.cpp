@@ -1,6 +1,11 @@
 #include "gateway/freeze_exchange.h"
 
 namespace gridse::protocol {
+namespace {
+
+bool is_empty(const OverdueValues& values) { return values.entries().empty() && values.steps().empty(); }
+
+}  // namespace
 
 FreezeExchange::FreezeExchange(Environment& environment, std::vector<std::string> area_gateways, AreaCatalog area)
     : environment_(environment),
@@ -28,7 +33,38 @@ void FreezeExchange::mark_frame(Index stream, SnapshotId snapshot_id, std::span<
   trigger_.schedule_run(kResendDelay);
 }
 
+std::vector<grid::Step> FreezeExchange::find_steps(Index stream, SnapshotId snapshot_id,
+                                                   std::span<const grid::SensorReading> frame,
+                                                   std::span<const grid::StepSensor> sensors) {
+  for (const grid::StepSensor& sensor : sensors) {
+    const auto entry = std::ranges::lower_bound(frame, sensor.sensor, {}, &grid::SensorReading::sensor);
+    const bool is_delivered = entry != frame.end() && entry->sensor == sensor.sensor;
+    step_detector_.add_reading(sensor, snapshot_id, is_delivered ? entry->reading : grid::Reading());
+  }
+  const std::vector<Index>& stream_sensors = area_.catalog->get_stream_sensors(stream);
+  const Index stride = area_.catalog->get_readings_per_sensor();
+  const std::map<Index, grid::Step>& all_steps = step_detector_.get_steps();
+  std::vector<grid::Step> steps;
+  for (const auto& [reading, step] :
+       std::ranges::subrange(all_steps.lower_bound(stride * stream_sensors.front()),
+                             all_steps.lower_bound(stride * (stream_sensors.back() + 1)))) {
+    if (area_.catalog->get_reading_member(reading).stream == stream && step.snapshot_id <= snapshot_id) {
+      steps.push_back(step);
+      *unsent_values_.add_steps() = area_.encode_step(step);
+      store_.add_verdict(step);
+    }
+  }
+  return steps;
+}
+
 void FreezeExchange::handle_message(const std::string& sender, const Envelope& message) {
+  for (const StepVerdict& entry : message.overdue_values().steps()) {
+    const std::optional<grid::Step> step = area_.decode_step(area_.model_version, entry);
+    if (step && step_detector_.restore_step(*step)) {
+      store_.add_verdict(*step);
+      store_.schedule_write();
+    }
+  }
   for (const OverdueValues::Entry& entry : message.overdue_values().entries()) {
     const grid::OverdueValue overdue{.sensor = entry.sensor(),
                                      .snapshot_id = entry.snapshot_id(),
@@ -53,11 +89,11 @@ void FreezeExchange::handle_message(const std::string& sender, const Envelope& m
 void FreezeExchange::restore_verdicts(const grid::FrozenReadings& readings) {
   for (const auto& [key, value] : readings.values) {
     if (const std::optional<Index> reading = area_.find_reading(readings.model_version, key.first, key.second)) {
-      store_.add_verdict({.sensor = *reading,
-                          .snapshot_id = readings.snapshot_id,
-                          .value = value,
-                          .value_count = 1,
-                          .is_frozen = true});
+      store_.add_verdict(grid::OverdueValue{.sensor = *reading,
+                                            .snapshot_id = readings.snapshot_id,
+                                            .value = value,
+                                            .value_count = 1,
+                                            .is_frozen = true});
     }
   }
   store_.apply_verdicts();
@@ -85,6 +121,9 @@ void FreezeExchange::copy_histories(const FreezeExchange& source) {
     for (Index offset = 0; first_reading && offset < area_.catalog->get_readings_per_sensor(); ++offset) {
       detector_.copy_history(source.detector_, member.stream, (source_stride * sensor) + (offset % source_stride),
                              area_.catalog->get_reading_member(*first_reading).stream, *first_reading + offset);
+      if (source_stride == area_.catalog->get_readings_per_sensor()) {
+        step_detector_.copy_history(source.step_detector_, (source_stride * sensor) + offset, *first_reading + offset);
+      }
       shares_sensor = true;
     }
   }
@@ -101,7 +140,7 @@ void FreezeExchange::send_to_subscribers(const Envelope& message, const std::str
   const Duration oldest_time = environment_.get_monotonic_time() - kCacheIdleTimeout;
   std::erase_if(subscribers_, [oldest_time](const auto& entry) { return entry.second < oldest_time; });
   for (const auto& [name, time] : subscribers_) {
-    if (name != excluded_name && !message.overdue_values().entries().empty()) {
+    if (name != excluded_name && !is_empty(message.overdue_values())) {
       environment_.send_message(name, message);
     }
   }
@@ -111,7 +150,7 @@ void FreezeExchange::send_values() {
   const std::string& own_name = environment_.get_node_name();
   Envelope message;
   OverdueValues& values = *message.mutable_overdue_values() = std::exchange(unsent_values_, {});
-  if (values.entries().empty() && is_area_gateway(own_name)) {
+  if (is_empty(values) && is_area_gateway(own_name)) {
     return;
   }
   values.set_model_version(area_.model_version);

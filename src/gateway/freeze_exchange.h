@@ -3,6 +3,7 @@
 // A gateway that has restarted, or that a source has just begun to use, cannot tell a frozen value from a constant
 // one. So the gateways that receive an area's frames tell each other of every overdue value, in each snapshot
 // (journal/frozen-readings.md). The area's own gateways pass that on to the others, which are not known in advance.
+// The steps of the sensors (grid/step_detector.h) take the same way.
 
 #include "cluster/cluster.h"
 #include "cluster/scheduling.h"
@@ -17,6 +18,9 @@ class FreezeExchange {
 
   // `stream` is an index into the catalog's streams.
   void mark_frame(Index stream, SnapshotId snapshot_id, std::span<grid::SensorReading> frame);
+  // Returns the steps of the stream's sensors in that snapshot, ascending. `frame` has been marked.
+  std::vector<grid::Step> find_steps(Index stream, SnapshotId snapshot_id, std::span<const grid::SensorReading> frame,
+                                     std::span<const grid::StepSensor> sensors);
   // `message` has overdue_values of this model and area.
   void handle_message(const std::string& sender, const Envelope& message);
 
@@ -39,7 +43,8 @@ class FreezeExchange {
   std::vector<std::string> area_gateways_;
   AreaCatalog area_;
   grid::FreezeDetector detector_;
-  VerdictStore store_{environment_, area_, detector_};
+  grid::StepDetector step_detector_{Duration(std::chrono::days(1)).count()};
+  VerdictStore store_{environment_, area_, detector_, step_detector_};
   bool has_continued_histories_ = false;
   OverdueValues unsent_values_;
   // The other gateways that receive frames of the area, and the monotonic time of their last message.

@@ -186,6 +186,8 @@ void RouterPool::continue_histories(const AreaModel& model) const {
 void RouterPool::mark_frame(const AreaModel& model, Frame& frame) const {
   continue_histories(model);
   model.freezes->mark_frame(frame.catalog_stream, frame.snapshot_id, frame.readings);
+  frame.steps = model.freezes->find_steps(frame.catalog_stream, frame.snapshot_id, frame.readings,
+                                          model.router->list_step_sensors(frame));
 }
 
 void RouterPool::release_frames(SnapshotId last_snapshot_id, const ReleaseHandler& on_release) const {

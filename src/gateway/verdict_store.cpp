@@ -7,12 +7,16 @@
 namespace gridse::protocol {
 namespace {
 
-// A part has at most 50 kB, so a transaction stays below etcd's limits of 128 operations and 1.5 MB.
+// A part has at most 90 kB, so a transaction stays below etcd's limits of 128 operations and 1.5 MB.
 constexpr Index kReadingsPerVerdictPart = 1024;
 constexpr std::size_t kVerdictPartsPerTransaction = 16;
 constexpr const char* kInheritanceMarker = "inherited";
 
 std::string format_model_prefix(TopologyVersion version) { return fmt::format("{}{:019}/", kFrozenKeyPrefix, version); }
+
+std::pair<Index, std::size_t> get_verdict_key(const VerdictStore::Verdict& verdict) {
+  return {std::visit([](const auto& alternative) { return alternative.sensor; }, verdict), verdict.index()};
+}
 
 }  // namespace
 
@@ -26,10 +30,34 @@ std::optional<Index> AreaCatalog::find_reading(TopologyVersion version, Id senso
   return (catalog->get_readings_per_sensor() * *sensor) + reading_offset;
 }
 
-VerdictStore::VerdictStore(Environment& environment, const AreaCatalog& area, grid::FreezeDetector& detector)
+StepVerdict AreaCatalog::encode_step(const grid::Step& step) const {
+  StepVerdict entry;
+  entry.set_sensor_id(catalog->get_reading_member(step.sensor).id);
+  entry.set_reading_offset(step.sensor % catalog->get_readings_per_sensor());
+  entry.set_switching_digest(step.switching_digest);
+  entry.set_snapshot_id(step.snapshot_id);
+  entry.set_earlier_value(step.earlier_value);
+  entry.set_size(step.size);
+  entry.set_is_reactive(step.is_reactive);
+  entry.set_is_compound(step.is_compound);
+  return entry;
+}
+
+std::optional<grid::Step> AreaCatalog::decode_step(TopologyVersion version, const StepVerdict& entry) const {
+  const std::optional<Index> reading = find_reading(version, entry.sensor_id(), entry.reading_offset());
+  if (!reading) {
+    return std::nullopt;
+  }
+  return grid::Step{*reading,     entry.switching_digest(), entry.snapshot_id(), entry.earlier_value(),
+                    entry.size(), entry.is_reactive(),      entry.is_compound()};
+}
+
+VerdictStore::VerdictStore(Environment& environment, const AreaCatalog& area, grid::FreezeDetector& detector,
+                           grid::StepDetector& step_detector)
     : environment_(environment),
       area_(area),
       detector_(detector),
+      step_detector_(step_detector),
       key_prefix_(fmt::format("{}{:010}/", format_model_prefix(area.model_version), area.area)),
       inheritance_(area.model_version == kInitialTopologyVersion ? Inheritance::kSaved : Inheritance::kUnread) {
   trigger_.schedule_run();
@@ -40,8 +68,16 @@ bool VerdictStore::is_loaded() const {
          environment_.get_monotonic_time() - start_time_ > kFailureTimeout;
 }
 
+void VerdictStore::add_verdict(const Verdict& verdict) { unsaved_verdicts_[get_verdict_key(verdict)] = verdict; }
+
+bool VerdictStore::restore_verdict(const Verdict& verdict) {
+  const auto* const step = std::get_if<grid::Step>(&verdict);
+  return step != nullptr ? step_detector_.restore_step(*step)
+                         : detector_.restore_verdict(std::get<grid::OverdueValue>(verdict));
+}
+
 void VerdictStore::apply_verdicts() {
-  const auto has_ended = [this](const auto& entry) { return !detector_.restore_verdict(entry.second); };
+  const auto has_ended = [this](const auto& entry) { return !restore_verdict(entry.second); };
   for (auto& [index, part] : parts_) {
     part.is_changed |= std::erase_if(part.verdicts, has_ended) > 0;
   }
@@ -99,9 +135,9 @@ void VerdictStore::read_parts() {
                       }
                       Part& part = parts_[static_cast<Index>(parse_key_position(pair.key))];
                       part.revision = pair.mod_revision;
-                      for (const grid::OverdueValue& verdict :
+                      for (const Verdict& verdict :
                            decode_verdicts(area_.model_version, decode_record<FrozenVerdicts>(pair.value))) {
-                        part.verdicts[verdict.sensor] = verdict;
+                        part.verdicts[get_verdict_key(verdict)] = verdict;
                       }
                     }
                     has_read_parts_ = true;
@@ -137,8 +173,8 @@ void VerdictStore::read_earlier_models(const std::string& first_key, EarlierMode
 // A model that was replaced before all of its areas had inherited lacks some verdicts of its predecessor.
 void VerdictStore::inherit_verdicts(const EarlierModels& models, bool is_final) {
   for (const auto& [version, model] : models | std::views::reverse) {
-    for (const grid::OverdueValue& verdict : model.verdicts) {
-      if (detector_.restore_verdict(verdict)) {
+    for (const Verdict& verdict : model.verdicts) {
+      if (restore_verdict(verdict)) {
         add_verdict(verdict);
       }
     }
@@ -153,7 +189,7 @@ void VerdictStore::inherit_verdicts(const EarlierModels& models, bool is_final) 
 void VerdictStore::write_parts() {
   apply_verdicts();
   std::erase_if(unsaved_verdicts_, [this](const auto& entry) {
-    Part& part = parts_[entry.first / kReadingsPerVerdictPart];
+    Part& part = parts_[entry.first.first / kReadingsPerVerdictPart];
     part.is_changed |= part.verdicts.insert(entry).second;
     return !part.is_changed;
   });
@@ -197,18 +233,23 @@ void VerdictStore::write_inheritance_marker() {
                   [this](const TransactionResult&) { inheritance_ = Inheritance::kSaved; });
 }
 
-std::vector<grid::OverdueValue> VerdictStore::decode_verdicts(TopologyVersion version,
-                                                              const FrozenVerdicts& record) const {
-  std::vector<grid::OverdueValue> verdicts;
+std::vector<VerdictStore::Verdict> VerdictStore::decode_verdicts(TopologyVersion version,
+                                                                 const FrozenVerdicts& record) const {
+  std::vector<Verdict> verdicts;
+  for (const StepVerdict& entry : record.steps()) {
+    if (const std::optional<grid::Step> step = area_.decode_step(version, entry)) {
+      verdicts.emplace_back(*step);
+    }
+  }
   for (const FrozenVerdicts::Entry& entry : record.entries()) {
     if (const std::optional<Index> reading = area_.find_reading(version, entry.sensor_id(), entry.reading_offset())) {
-      verdicts.push_back({.sensor = *reading,
-                          .snapshot_id = entry.snapshot_id(),
-                          .value = {entry.first_value(), entry.second_value()},
-                          .repeat_count = entry.repeat_count(),
-                          .longest_repeat_count = entry.longest_repeat_count(),
-                          .value_count = static_cast<std::uint8_t>(entry.value_count()),
-                          .is_frozen = true});
+      verdicts.emplace_back(grid::OverdueValue{.sensor = *reading,
+                                               .snapshot_id = entry.snapshot_id(),
+                                               .value = {entry.first_value(), entry.second_value()},
+                                               .repeat_count = entry.repeat_count(),
+                                               .longest_repeat_count = entry.longest_repeat_count(),
+                                               .value_count = static_cast<std::uint8_t>(entry.value_count()),
+                                               .is_frozen = true});
     }
   }
   return verdicts;
@@ -216,7 +257,13 @@ std::vector<grid::OverdueValue> VerdictStore::decode_verdicts(TopologyVersion ve
 
 std::string VerdictStore::encode_verdicts(const Verdicts& verdicts) const {
   FrozenVerdicts record;
-  for (const auto& [reading, verdict] : verdicts) {
+  for (const auto& [key, alternative] : verdicts) {
+    if (const auto* const step = std::get_if<grid::Step>(&alternative)) {
+      *record.add_steps() = area_.encode_step(*step);
+      continue;
+    }
+    const auto& verdict = std::get<grid::OverdueValue>(alternative);
+    const Index reading = verdict.sensor;
     FrozenVerdicts::Entry& entry = *record.add_entries();
     entry.set_sensor_id(area_.catalog->get_reading_member(reading).id);
     entry.set_reading_offset(reading % area_.catalog->get_readings_per_sensor());

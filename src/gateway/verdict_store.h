@@ -1,12 +1,15 @@
 #pragma once
 
-// Keeps the verdicts on one area's frozen values in etcd (frozen_verdicts.proto), so that they outlast every gateway.
-// Any gateway that receives frames of the area writes them, by compare-and-swap. An area of a new model inherits the
-// verdicts on its sensors from all areas of the earlier models (journal/frozen-readings.md).
+// Keeps the verdicts on one area's frozen values and steps in etcd (frozen_verdicts.proto), so that they outlast every
+// gateway. Any gateway that receives frames of the area writes them, by compare-and-swap. An area of a new model
+// inherits the verdicts on its sensors from all areas of the earlier models (journal/frozen-readings.md).
+
+#include <variant>
 
 #include "cluster/scheduling.h"
 #include "gateway/frozen_verdicts.pb.h"
 #include "grid/freeze_detector.h"
+#include "grid/step_detector.h"
 #include "records/model/model_history.h"
 
 namespace gridse::protocol {
@@ -21,17 +24,24 @@ struct AreaCatalog {
 
   // Returns the index in `catalog` of a reading of the model `version`, or std::nullopt if this area lacks it.
   [[nodiscard]] std::optional<Index> find_reading(TopologyVersion version, Id sensor_id, Index reading_offset) const;
+
+  [[nodiscard]] StepVerdict encode_step(const grid::Step& step) const;
+  // `entry` is of the model `version`. Returns std::nullopt if this area lacks its sensor.
+  [[nodiscard]] std::optional<grid::Step> decode_step(TopologyVersion version, const StepVerdict& entry) const;
 };
 
 class VerdictStore {
  public:
-  // Starts reading. Both references must outlive the store.
-  VerdictStore(Environment& environment, const AreaCatalog& area, grid::FreezeDetector& detector);
+  using Verdict = std::variant<grid::OverdueValue, grid::Step>;
+
+  // Starts reading. The references must outlive the store.
+  VerdictStore(Environment& environment, const AreaCatalog& area, grid::FreezeDetector& detector,
+               grid::StepDetector& step_detector);
 
   // Whether the detector has the stored verdicts, or etcd has not answered within kFailureTimeout.
   [[nodiscard]] bool is_loaded() const;
   // The next write includes `verdict`, unless the detector has seen a later value by then.
-  void add_verdict(const grid::OverdueValue& verdict) { unsaved_verdicts_[verdict.sensor] = verdict; }
+  void add_verdict(const Verdict& verdict);
   // Passes all verdicts to the detector, and removes those that it refuses.
   void apply_verdicts();
   // Saves the changes soon. One write covers a snapshot's burst of frames.
@@ -40,8 +50,8 @@ class VerdictStore {
   void finish_inheritance();
 
  private:
-  // By reading index.
-  using Verdicts = std::map<Index, grid::OverdueValue>;
+  // By reading index, and by the index of the alternative.
+  using Verdicts = std::map<std::pair<Index, std::size_t>, Verdict>;
 
   struct Part {
     Verdicts verdicts;
@@ -51,7 +61,7 @@ class VerdictStore {
 
   // What the pages of one read have shown of an earlier model.
   struct EarlierModel {
-    std::vector<grid::OverdueValue> verdicts;
+    std::vector<Verdict> verdicts;
     Index inherited_area_count = 0;
     bool is_complete = false;
   };
@@ -59,6 +69,8 @@ class VerdictStore {
 
   enum class Inheritance : std::uint8_t { kUnread, kProvisional, kFinal, kSaved };
 
+  // Returns whether its detector has adopted it.
+  bool restore_verdict(const Verdict& verdict);
   void start_next_transaction();
   void run_transaction(Transaction transaction, const std::function<void(const TransactionResult&)>& on_result);
   void read_parts();
@@ -66,13 +78,13 @@ class VerdictStore {
   void inherit_verdicts(const EarlierModels& models, bool is_final);
   void write_parts();
   void write_inheritance_marker();
-  [[nodiscard]] std::vector<grid::OverdueValue> decode_verdicts(TopologyVersion version,
-                                                                const FrozenVerdicts& record) const;
+  [[nodiscard]] std::vector<Verdict> decode_verdicts(TopologyVersion version, const FrozenVerdicts& record) const;
   [[nodiscard]] std::string encode_verdicts(const Verdicts& verdicts) const;
 
   Environment& environment_;
   const AreaCatalog& area_;
   grid::FreezeDetector& detector_;
+  grid::StepDetector& step_detector_;
   std::string key_prefix_;
   // Monotonic.
   Duration start_time_ = environment_.get_monotonic_time();

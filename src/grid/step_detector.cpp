@@ -9,8 +9,8 @@ namespace {
 constexpr double kStepSigmaCount = 4;
 constexpr double kSmallestStepShare = 0.02;
 // A step exceeds this multiple of the largest recent change. The multiple is larger while few changes are known.
-constexpr double kChangeFactor = 1.5;
-constexpr double kFewChangesFactor = 3;
+constexpr double kChangeFactor = 2;
+constexpr double kFewChangesFactor = 1;
 constexpr float kChangeDecay = 0.997F;
 // A flow can also follow a reported switching by so many changes.
 constexpr std::uint8_t kRequiredChangeCount = 3;
@@ -99,13 +99,14 @@ void StepDetector::end_step(Index sensor, History& history) {
   history.end_snapshot_id = history.snapshot_id;
 }
 
-void StepDetector::add_reading(const StepSensor& sensor, std::int64_t snapshot_id, const Reading& reading) {
+void StepDetector::add_reading(const StepSensor& sensor, std::int64_t snapshot_id, const Reading& received) {
+  const Reading reading = received.omit_pseudo_components();
   History& history = histories_[sensor.sensor];
   if (snapshot_id <= history.snapshot_id) return;
   history.snapshot_id = snapshot_id;
   if (std::exchange(history.switching_digest, sensor.switching_digest) != sensor.switching_digest)
     history.discard_value();
-  if (reading.is_usable(0) && reading.origin != Origin::kPseudo && reading.qualifier != Qualifier::kFrozen) {
+  if (reading.is_usable(0) && reading.origin != Origin::kPseudo && received.qualifier != Qualifier::kFrozen) {
     const std::int64_t interval = snapshot_id - std::exchange(history.delivery_snapshot_id, snapshot_id);
     if (interval / kGapIntervalFactor >= std::exchange(history.delivery_interval, interval)) history.discard_value();
     if (reading.origin == Origin::kMeasured && reading.value[0] != history.value[0]) {

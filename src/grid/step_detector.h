@@ -52,8 +52,8 @@ class StepDetector {
   explicit StepDetector(std::int64_t step_lifetime = std::numeric_limits<std::int64_t>::max())
       : step_lifetime_(step_lifetime) {}
 
-  // `reading` has its verdict on freezing, and may be empty. It is ignored unless it is the sensor's newest.
-  void add_reading(const StepSensor& sensor, std::int64_t snapshot_id, const Reading& reading);
+  // `received` has its verdict on freezing, and may be empty. It is ignored unless it is the sensor's newest.
+  void add_reading(const StepSensor& sensor, std::int64_t snapshot_id, const Reading& received);
 
   // Adopts `step` and returns true, unless it has ended or changed since its snapshot.
   bool restore_step(const Step& step);

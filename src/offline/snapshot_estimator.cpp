@@ -128,12 +128,33 @@ void SnapshotEstimator::update_plans() {
     }
   }
   estimator_.update_plans(plan_.get_feeder_plans());
+  step_sensors_ = list_step_sensors(plan_);
+}
+
+std::vector<grid::StepSensor> SnapshotEstimator::list_step_sensors(const grid::NetworkPlan& plan) {
+  std::vector<grid::StepSensor> sensors;
+  for (const grid::PlannedFeeder& feeder : plan.feeders) {
+    std::ranges::copy(grid::list_step_sensors(*feeder.plan, feeder.list_reading_indices()),
+                      std::back_inserter(sensors));
+  }
+  return sensors;
+}
+
+void SnapshotEstimator::mark_steps(std::span<grid::Reading> readings) {
+  ++snapshot_count_;
+  for (const grid::StepSensor& sensor : step_sensors_) {
+    step_detector_.add_reading(sensor, snapshot_count_, readings[sensor.sensor]);
+  }
+  for (const auto& [sensor, step] : step_detector_.get_steps()) {
+    step.mark_reading(readings[sensor]);
+  }
 }
 
 SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::vector<grid::Reading> readings) {
   const estimation::AreaLayout layout = build_area_layout(get_plan(), options_.areas);
   if (options_.estimator.reject_bad_data) {
     freeze_detector_.mark_snapshot(readings);
+    mark_steps(readings);
     std::ranges::for_each(readings, &grid::Reading::drop_if_frozen);
   }
   SnapshotEstimate estimate{get_plan(), get_plan().split_readings(readings)};

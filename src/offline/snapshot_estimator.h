@@ -8,6 +8,7 @@
 #include "grid/freeze_detector.h"
 #include "grid/planning/planner.h"
 #include "grid/scenario.h"
+#include "grid/step_detector.h"
 
 namespace gridse::offline {
 
@@ -56,15 +57,18 @@ class SnapshotEstimator {
   void set_tolerances(const grid::Tolerances& tolerances);
 
   // `readings` is from grid::compute_snapshot_readings. Consecutive calls are
-  // consecutive snapshots, which reveal frozen values. The tolerances are learned from every call for the next one. The
-  // first call has no earlier one to learn from, so it repeats its pass until they have settled.
+  // consecutive snapshots, which reveal frozen values and steps. The tolerances are learned from every call for the
+  // next one. The first call has no earlier one to learn from, so it repeats its pass until they have settled.
   [[nodiscard]] SnapshotEstimate estimate_snapshot(std::vector<grid::Reading> readings);
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 
  private:
+  static std::vector<grid::StepSensor> list_step_sensors(const grid::NetworkPlan& plan);
+
   grid::NetworkPlan expand_plan() const;
   void update_plans();
+  void mark_steps(std::span<grid::Reading> readings);
 
   const grid::Network* loaded_network_;
   SolverOptions options_;
@@ -77,6 +81,9 @@ class SnapshotEstimator {
   estimation::NetworkEstimator estimator_;
   estimation::ToleranceLearner learner_;
   grid::FreezeDetector freeze_detector_;
+  grid::StepDetector step_detector_;
+  std::vector<grid::StepSensor> step_sensors_ = list_step_sensors(plan_);
+  std::int64_t snapshot_count_ = 0;
   grid::Tolerances tolerances_;
   int round_limit_ = estimation::ToleranceLearner::kRoundLimit;
   grid::TopologyChange change_;

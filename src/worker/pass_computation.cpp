@@ -73,7 +73,7 @@ bool have_equal_bits(const grid::Reading& left, const grid::Reading& right) {
   const auto get_bits = [](const grid::Reading& reading) {
     using Bits = std::array<std::uint64_t, 2>;
     return std::tuple(std::bit_cast<Bits>(reading.value), std::bit_cast<Bits>(reading.variance), reading.origin,
-                      reading.qualifier);
+                      reading.qualifier, reading.step, reading.is_step_reactive, reading.is_step_compound);
   };
   return get_bits(left) == get_bits(right);
 }

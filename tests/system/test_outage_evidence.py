@@ -27,13 +27,21 @@ class SolarFeeder(Feeder):
             self.generators.append(self.add_load(plant_node, 2e5, "sym_gen"))
             self.add_power_sensor(spur if has_line_sensors else self.generators[-1], sigma=1e3)
 
-    def estimate_state(self, case, idle_generators, opened_lines=()):
+    def simulate_state(self, rng, idle_generators, opened_lines=()):
         state = {
             "sym_gen": [{"id": generator, "p_specified": 0} for generator in idle_generators],
             "line": [{"id": line, "from_status": 0} for line in opened_lines],
         }
-        readings = PowerFlow(apply_update(self.dataset, state)).simulate_readings(np.random.default_rng(1))
+        return PowerFlow(apply_update(self.dataset, state)).simulate_readings(rng)
+
+    def estimate_state(self, case, idle_generators, opened_lines=()):
+        readings = self.simulate_state(np.random.default_rng(1), idle_generators, opened_lines)
         return case.estimate_network(apply_update(self.dataset, readings))
+
+    def estimate_states(self, case, states):
+        rng = np.random.default_rng(1)
+        case.write_files(self.dataset, [self.simulate_state(rng, *state) for state in states])
+        return case.estimate_files()
 
 
 @pytest.mark.parametrize("has_line_sensors", [False, True], ids=["meters", "line_sensors"])
@@ -57,14 +65,27 @@ def test_generators_that_read_zero_while_all_others_run_show_an_outage(case):
         assert estimate.elements[node]["u_sigma_pu"] > 0.2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K280: one snapshot reads like idle generators")
-def test_outage_of_all_generators_is_covered(case):
-    feeder = SolarFeeder()
+@pytest.mark.parametrize("has_line_sensors", [False, True], ids=["meters", "line_sensors"])
+def test_outage_of_all_generators_is_covered(case, has_line_sensors):
+    feeder = SolarFeeder(has_line_sensors)
+    idle_generators = feeder.generators[:-3]
+    states = [(idle_generators,)] * 5 + [(idle_generators, [feeder.lines[15]])] * 3 + [(idle_generators,)]
 
-    estimate = feeder.estimate_state(case, feeder.generators[:-3], opened_lines=[feeder.lines[15]])
+    *_, outage, restoration = feeder.estimate_states(case, states)
 
-    for node in set(feeder.nodes[16:]) - estimate.suspect_node_ids:
-        assert estimate.elements[node]["u_sigma_pu"] > 0.2
+    for node in set(feeder.nodes[16:]) - outage.suspect_node_ids:
+        assert outage.elements[node]["u_sigma_pu"] > 0.2
+    assert get_node_column(restoration.output, "u_sigma_pu").max() <= 0.05
+
+
+@pytest.mark.parametrize("has_line_sensors", [False, True], ids=["meters", "line_sensors"])
+def test_generators_that_stop_in_the_whole_feeder_show_no_outage(case, has_line_sensors):
+    feeder = SolarFeeder(has_line_sensors)
+
+    estimate = feeder.estimate_states(case, [([],)] * 5 + [(feeder.generators,)])[-1]
+
+    assert estimate.suspect_zones == []
+    assert get_node_column(estimate.output, "u_sigma_pu").max() <= 0.05
 
 
 def estimate_split_feeder(case, is_reversed, voltmeter_indices, stuck_index=None):

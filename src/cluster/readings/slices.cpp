@@ -2,6 +2,7 @@
 
 #include "cluster/readings/packed_readings.h"
 #include "common/prefetch.h"
+#include "common/versioned_message.h"
 
 namespace gridse::protocol {
 
@@ -40,21 +41,53 @@ FrameIndex::FrameIndex(std::span<const grid::SensorReading> frame) {
 }
 
 FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::FrameCatalog& catalog) {
+  std::vector<Index> reading_indices;
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
+      Index& reading = reading_indices.emplace_back(grid::kNoReadingIndex);
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
         const Index stream = catalog.get_members()[*sensor].stream;
         const Index offset =
             zone.couplings ? zone.couplings->channels[&plan_sensor - zone.sensors.data()].get_reading_offset() : 0;
-        routes_by_stream_[stream].push_back({.sensor = (catalog.get_readings_per_sensor() * *sensor) + offset,
-                                             .position = sensor_count_,
-                                             .model = make_reading_model(zone, plan_sensor)});
+        reading = (catalog.get_readings_per_sensor() * *sensor) + offset;
+        routes_by_stream_[stream].push_back(
+            {.sensor = reading, .position = sensor_count_, .model = make_reading_model(zone, plan_sensor)});
       }
       ++sensor_count_;
     }
   }
   for (auto& [stream, routes] : routes_by_stream_) {
     routes.shrink_to_fit();
+  }
+  for (const grid::StepSensor& sensor : grid::list_step_sensors(plan, reading_indices)) {
+    step_sensors_by_stream_[catalog.get_reading_member(sensor.sensor).stream].push_back(sensor);
+    switching_digest_ = sensor.switching_digest;
+  }
+}
+
+void FeederRoutes::append_step_sensors(Index stream, std::vector<grid::StepSensor>& sensors) const {
+  if (const auto entry = step_sensors_by_stream_.find(stream); entry != step_sensors_by_stream_.end()) {
+    sensors.insert(sensors.end(), entry->second.begin(), entry->second.end());
+  }
+  for (const std::shared_ptr<const FeederRoutes>& member : members_) {
+    member->append_step_sensors(stream, sensors);
+  }
+}
+
+void FeederRoutes::append_steps(Index stream, std::span<const grid::Step> steps, Index first_position,
+                                Slice& slice) const {
+  if (steps.empty() || !step_sensors_by_stream_.contains(stream)) {
+    return;
+  }
+  for (const Route& route : routes_by_stream_.at(stream)) {
+    const auto step = std::ranges::lower_bound(steps, route.sensor, {}, &grid::Step::sensor);
+    if (step != steps.end() && step->sensor == route.sensor && step->switching_digest == switching_digest_) {
+      Slice::Step& entry = *slice.add_steps();
+      entry.set_position(first_position + route.position);
+      entry.set_size(step->size);
+      entry.set_is_reactive(step->is_reactive);
+      entry.set_is_compound(step->is_compound);
+    }
   }
 }
 
@@ -75,14 +108,16 @@ void FeederRoutes::append_readings(Index stream, const FrameIndex& frame, Index 
   readings.resize(count);
 }
 
-Slice FeederRoutes::extract_slice(Index stream, const FrameIndex& frame) const {
+Slice FeederRoutes::extract_slice(Index stream, const FrameIndex& frame, std::span<const grid::Step> steps) const {
+  Slice slice;
   std::vector<IndexedReading> readings;
   append_readings(stream, frame, 0, readings);
+  append_steps(stream, steps, 0, slice);
   for (Index first_position = 0; const std::shared_ptr<const FeederRoutes>& member : members_) {
     member->append_readings(stream, frame, first_position, readings);
+    member->append_steps(stream, steps, first_position, slice);
     first_position += member->sensor_count_;
   }
-  Slice slice;
   slice.set_reading_count(readings.size());
   slice.set_coded_readings(encode_readings(readings));
   return slice;
@@ -97,6 +132,11 @@ std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<c
       std::vector<double> default_variances(models.size());
       std::ranges::transform(models, default_variances.begin(), &ReadingModel::default_variance);
       unpack_readings(slice.packed_readings(), default_variances, readings);
+    }
+    for (const Slice::Step& step : slice.steps()) {
+      check_stored_index("the position of a step", step.position(), readings.size());
+      grid::Step{.size = step.size(), .is_reactive = step.is_reactive(), .is_compound = step.is_compound()}
+          .mark_reading(readings[step.position()]);
     }
   }
   return readings;

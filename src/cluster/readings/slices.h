@@ -13,6 +13,7 @@
 #include "common/digest.h"
 #include "grid/frame.h"
 #include "grid/plan.h"
+#include "grid/step_detector.h"
 
 namespace gridse::protocol {
 
@@ -44,8 +45,10 @@ class FeederRoutes {
   explicit FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members)
       : members_(members.begin(), members.end()) {}
 
-  // Returns the feeder's part of `frame`, without a frame digest.
-  [[nodiscard]] Slice extract_slice(Index stream, const FrameIndex& frame) const;
+  // Returns the feeder's part of `frame`, without a frame digest. It omits those of `steps`, which ascend by sensor,
+  // that began under other switch states.
+  [[nodiscard]] Slice extract_slice(Index stream, const FrameIndex& frame, std::span<const grid::Step> steps) const;
+  void append_step_sensors(Index stream, std::vector<grid::StepSensor>& sensors) const;
 
  private:
   struct Route {
@@ -56,10 +59,13 @@ class FeederRoutes {
 
   void append_readings(Index stream, const FrameIndex& frame, Index first_position,
                        std::vector<IndexedReading>& readings) const;
+  void append_steps(Index stream, std::span<const grid::Step> steps, Index first_position, Slice& slice) const;
 
   Index sensor_count_ = 0;
   // Ascending by position. A slice has this order, so that its code can omit the position.
   boost::container::flat_map<Index, std::vector<Route>> routes_by_stream_;
+  boost::container::flat_map<Index, std::vector<grid::StepSensor>> step_sensors_by_stream_;
+  std::uint32_t switching_digest_ = 0;
   // A group has only these.
   std::vector<std::shared_ptr<const FeederRoutes>> members_;
 };

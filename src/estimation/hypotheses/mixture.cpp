@@ -7,6 +7,7 @@
 
 #include "estimation/error_model/constants.h"
 #include "estimation/hypotheses/bus_shifts.h"
+#include "estimation/hypotheses/flow_steps.h"
 #include "estimation/hypotheses/priors.h"
 #include "estimation/report/row_weights.h"
 
@@ -69,7 +70,7 @@ class MixtureBuilder {
     mixture_.rejected_states.resize(model.circuits.size());
   }
 
-  Mixture build_mixture(const Correction& correction, bool covers_outages) && {
+  Mixture build_mixture(std::span<const grid::Reading> readings, const Correction& correction, bool covers_outages) && {
     for (const TieFinding& finding : correction.tie_findings) add_finding(finding);
     add_tied_shifts();
     const double reported_probability = weigh_changes();
@@ -88,7 +89,7 @@ class MixtureBuilder {
         mixture_.sigmas[vertex] = get_minimum(shift / kAlternativeSigmaCount, kSigmaLimit);
       }
     });
-    if (covers_outages) cover_outages();
+    if (covers_outages) cover_outages(readings);
     mark_shared_buses();
     for (std::vector<Cause>& causes : mixture_.causes) {
       std::erase_if(causes, [&](const Cause& cause) {
@@ -323,7 +324,9 @@ class MixtureBuilder {
     spread_outages();
   }
 
-  void cover_outages() {
+  void cover_outages(std::span<const grid::Reading> readings) {
+    for (const Index vertex : list_stepped_subtrees(model_, weighing_, readings, zones_))
+      shifts_.may_be_dead[vertex] = 1;
     if (std::ranges::count(shifts_.may_be_dead, 1) == 0) return;
     spread_outages();
     if (model_.is_per_phase()) spread_outages_across_coils();
@@ -395,9 +398,9 @@ bool Mixture::has_probable_joint() const {
   return probability > 0.5;
 }
 
-Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
-                        const Correction& correction, bool covers_outages) {
-  return MixtureBuilder(model, weighing, zones).build_mixture(correction, covers_outages);
+Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const grid::Reading> readings,
+                        std::span<const ZoneSolution> zones, const Correction& correction, bool covers_outages) {
+  return MixtureBuilder(model, weighing, zones).build_mixture(readings, correction, covers_outages);
 }
 
 void report_causes(const Mixture& mixture, Index zone, ZoneResult& result) {

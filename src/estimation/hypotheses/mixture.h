@@ -21,8 +21,8 @@ struct Mixture {
 };
 
 // With `covers_outages`, the error bars of a subtree that may be without supply reach down to 0 pu.
-Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const ZoneSolution> zones,
-                        const Correction& correction, bool covers_outages);
+Mixture compute_mixture(const FeederModel& model, const Weighing& weighing, std::span<const grid::Reading> readings,
+                        std::span<const ZoneSolution> zones, const Correction& correction, bool covers_outages);
 
 // Widens the standard deviations of `zone`, and appends the widened ones of its own buses to `weights` unless that is
 // null.

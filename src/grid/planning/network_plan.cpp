@@ -21,19 +21,28 @@ std::vector<std::shared_ptr<const FeederPlan>> NetworkPlan::get_feeder_plans() c
   return plans;
 }
 
+std::vector<Index> PlannedFeeder::list_reading_indices() const {
+  std::vector<Index> indices = *sensor_indices;
+  for (auto next = indices.begin(); const ZonePlan& zone : plan->zones) {
+    for (std::size_t sensor = 0; sensor < zone.sensors.size(); ++sensor, ++next) {
+      if (zone.couplings) *next = (kPhaseCount * *next) + zone.couplings->channels[sensor].get_reading_offset();
+    }
+  }
+  return indices;
+}
+
 std::vector<std::vector<Reading>> NetworkPlan::split_readings(std::span<const Reading> readings) const {
   std::vector<std::vector<Reading>> feeder_readings;
   feeder_readings.reserve(feeders.size());
   for (const PlannedFeeder& feeder : feeders) {
     std::vector<Reading>& selected = feeder_readings.emplace_back();
     selected.reserve(feeder.sensor_indices->size());
-    for (auto sensor = feeder.sensor_indices->begin(); const ZonePlan& zone : feeder.plan->zones) {
-      for (std::size_t index = 0; index < zone.sensors.size(); ++index, ++sensor) {
-        selected.push_back(
-            readings[zone.couplings ? (kPhaseCount * *sensor) + zone.couplings->channels[index].get_reading_offset()
-                                    : *sensor]);
-      }
-      convert_channel_readings(zone, std::span(selected).last(zone.sensors.size()));
+    for (const Index reading : feeder.list_reading_indices()) {
+      selected.push_back(readings[reading]);
+    }
+    for (std::span remaining(selected); const ZonePlan& zone : feeder.plan->zones) {
+      convert_channel_readings(zone, remaining);
+      remaining = remaining.subspan(zone.sensors.size());
     }
   }
   return feeder_readings;

@@ -24,6 +24,9 @@ struct PlannedFeeder {
   std::shared_ptr<const FeederPlan> plan;
   // For each of the feeder's readings, the index into Network::sensors. An excluded sensor is in no feeder.
   std::shared_ptr<const std::vector<Index>> sensor_indices;
+
+  // Returns for each of the feeder's readings its reading index in the network's SensorCatalog.
+  [[nodiscard]] std::vector<Index> list_reading_indices() const;
 };
 
 // The plans of all feeders under one topology version. Copies share the immutable bulk data.
