@@ -33,7 +33,8 @@ struct Delivery {
   // snapshot for which it is measured.
   std::optional<TimeRange> occurrence;
   std::int64_t measured_snapshot_id = 0;
-  std::int64_t oldest_snapshot_id = 0;  // that its arrival follows by at most a round trip and the tolerance
+  // The first snapshot that its poll precedes, or that its arrival follows by at most a round trip and the tolerance.
+  std::int64_t oldest_snapshot_id = 0;
   // Only for an outstation's state: the first and the last snapshot to which the switching applies although it may have
   // followed them by more than the tolerance.
   std::optional<TimeRange> uncertain_snapshot_ids;

@@ -62,12 +62,13 @@ struct Message {
   Milliseconds max_delay{};             // how long it may have waited before it was read, beyond the link's latency
   std::optional<Milliseconds> max_age;  // when it was read, including that latency
   Milliseconds round_trip{};            // of an outstation's link
-  bool has_fast_clock = false;          // that outstation's time tags have been ahead
-  bool has_deadband = false;            // it is polled, and a working sensor may repeat it
-  bool is_unsynchronized = false;       // the device states that its clock may be wrong
-  bool is_audited = false;              // it was not delivered live; see mqtt/retained_audit.h
-  bool repeats_payload = false;         // it is audited, and equals a recent message
-  bool is_withheld = false;             // its samples were sent, but this gateway cannot use them
+  std::optional<std::int64_t> poll_time_ms;  // when the request for this value was sent
+  bool has_fast_clock = false;               // that outstation's time tags have been ahead
+  bool has_deadband = false;                 // it is polled, and a working sensor may repeat it
+  bool is_unsynchronized = false;            // the device states that its clock may be wrong
+  bool is_audited = false;                   // it was not delivered live; see mqtt/retained_audit.h
+  bool repeats_payload = false;              // it is audited, and equals a recent message
+  bool is_withheld = false;                  // its samples were sent, but this gateway cannot use them
 };
 
 class SourceStatus {

@@ -114,6 +114,7 @@ void Substitutes::append_record(HoldRecord record, HoldRegister& state, bool kee
     record.time_ms = std::max(record.time_ms, last.time_ms);
     if (record.value == last.value) {
       record.confirmation_time_ms = std::max(record.confirmation_time_ms, last.confirmation_time_ms);
+      record.oldest_snapshot_id = std::min(record.oldest_snapshot_id, last.oldest_snapshot_id);
     }
     // Both would first apply to the same snapshot.
     if ((record.time_ms - 1) / period_ms_ == (last.time_ms - 1) / period_ms_ &&
@@ -243,14 +244,15 @@ const HoldRecord* Substitutes::find_record(Index point, std::int64_t snapshot_id
   const HoldRecord* record = later != records.begin() && is_current(*std::prev(later)) ? &*std::prev(later) : nullptr;
   if (later == records.end() || entry.last_switching.earliest_ms > snapshot_id || !is_current(*later)) return record;
   // An outstation's value that arrived after the snapshot counts for it if it is measured, or if it arrived soon and
-  // most of its interval precedes the snapshot. Without another, it suffices that the interval begins before the
-  // snapshot, or with the arrival of a switching that applies to it. None of that holds once a switching has followed.
+  // most of its interval precedes the snapshot. Without another, the interval may instead begin before the snapshot, or
+  // with the arrival of a switching that applies to it. None of that holds once a switching has followed.
   const bool is_earlier =
-      record != nullptr ? later->oldest_snapshot_id <= snapshot_id &&
-                              snapshot_id - later->earliest_time_ms > later->time_ms - snapshot_id
+      record != nullptr ? snapshot_id - later->earliest_time_ms > later->time_ms - snapshot_id
                         : later->earliest_time_ms <= std::max(snapshot_id, entry.last_switching.latest_ms -
                                                                                settling_ms + source.tolerance.count());
-  return is_earlier || later->measured_snapshot_id == snapshot_id ? &*later : record;
+  return (is_earlier && later->oldest_snapshot_id <= snapshot_id) || later->measured_snapshot_id == snapshot_id
+             ? &*later
+             : record;
 }
 
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {

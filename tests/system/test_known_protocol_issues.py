@@ -11,12 +11,16 @@ REASONS = {
     "OverloadedHostsOfOneAreaCostNoSnapshot": "a range whose hosts are alive is never left out",
     "OverloadedWorkersOfOneAreaCostNoSnapshot": "an area waits for shards that keep arriving",
     "LateSourcesDoNotProlongShedding": "the time in which late frames arrive counts as the gateways' work",
+    "CorrectedSignOfAStatusIsApplied": "the retained report has the time of the logged one",
+    "ChangeAfterAFrameHasLeftEndsItsHolds": "only the gateway ends a hold",
 }
 # Of the tests that are not in roles_test.
 EXECUTABLE_NAMES = {
     "OverloadedHostsOfOneAreaCostNoSnapshot": "api_test",
     "OverloadedWorkersOfOneAreaCostNoSnapshot": "api_test",
     "LateSourcesDoNotProlongShedding": "coordinator_test",
+    "CorrectedSignOfAStatusIsApplied": "api_test",
+    "ChangeAfterAFrameHasLeftEndsItsHolds": "api_test",
 }
 
 

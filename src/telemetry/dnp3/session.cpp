@@ -77,6 +77,7 @@ class Session final : public outstation::Session {
   void send_first_request() {
     sequence_ = (sequence_ + 1) & kSequenceMask;
     is_response_open_ = false;
+    if (requests_.front() == Request::kReadAll) listener_.handle_poll_request();
     const std::uint8_t control = kFirstFragment | kFinalFragment | sequence_;
     link_.send_fragment(
         encode_little_endian(control).append(kRequestBodies.at(static_cast<std::size_t>(requests_.front()))));

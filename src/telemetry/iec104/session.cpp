@@ -72,6 +72,7 @@ class Session final : public outstation::Session {
   }
 
   void send_interrogation() {
+    listener_.handle_poll_request();
     send_numbered_frame(std::exchange(send_sequence_, send_sequence_ + kSequenceStep),
                         encode_interrogation(**polled_address_));
   }

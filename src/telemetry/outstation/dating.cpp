@@ -15,8 +15,9 @@ std::optional<std::int64_t> find_usable_tag_ms(const Message& message, const Sou
 void date_measurement(const Message& message, const SourceConfig& config, const Timing& timing, Delivery& delivery) {
   const std::optional<std::int64_t> tag_ms = find_usable_tag_ms(message, config, delivery.arrival);
   if (tag_ms) delivery.occurrence = {*tag_ms, *tag_ms};
+  const std::int64_t oldest_time_ms = delivery.arrival.latest_ms - (message.round_trip + config.tolerance).count();
   delivery.oldest_snapshot_id =
-      timing.get_next_snapshot_id(delivery.arrival.latest_ms - (message.round_trip + config.tolerance).count() - 1);
+      timing.get_next_snapshot_id(std::min(oldest_time_ms, message.poll_time_ms.value_or(oldest_time_ms)) - 1);
   const TimeRange time = tag_ms && config.time_source == TimeSource::kDevice ? *delivery.occurrence : delivery.arrival;
   const std::int64_t snapshot_id = timing.get_nearest_snapshot_id(time.latest_ms);
   const auto is_near = [&](std::int64_t time_ms) {

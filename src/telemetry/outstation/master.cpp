@@ -167,9 +167,14 @@ void Master::handle_value(Value value) {
     if (is_state) request_poll(std::max(time_ms_, last_poll_time_ms_ + 1));
     return;
   }
+  apply_value(std::move(value), tag_ms);
+}
+
+void Master::apply_value(Value value, std::optional<std::int64_t> tag_ms) {
+  const bool is_state = value.kind != SampleKind::kScalar;
   PointState& point = points_[value.address];
   point.kind = value.kind;
-  point.is_withdrawn = false;
+  const std::optional<std::int64_t> withdrawn_progress_ms = std::exchange(point.withdrawn_progress_ms, std::nullopt);
   if (value.is_polled) {
     point.polled_count = poll_count_;
     // The outstation may have read it before that event. If it has changed again, another event follows.
@@ -185,9 +190,12 @@ void Master::handle_value(Value value) {
   point.deadband.record_value(value.number, value.is_polled, gap_count_);
   // A value that stands for events has their bounds, and so is not measured.
   const bool is_event = !value.is_polled || (state_ == State::kFollowing && poll_ && poll_->replaces_events);
-  add_message(std::move(value.address), value.kind, value.number,
-              is_event ? progress_time_ms_ + 1 : last_poll_time_ms_);
+  std::int64_t earliest_time_ms = is_event ? progress_time_ms_ + 1 : last_poll_time_ms_;
+  // No progress has confirmed a state since its withdrawal, which may have been too short to mark an estimate.
+  if (is_state && withdrawn_progress_ms) earliest_time_ms = std::min(earliest_time_ms, *withdrawn_progress_ms + 1);
+  add_message(std::move(value.address), value.kind, value.number, earliest_time_ms);
   messages_.back().time_ms = tag_ms;
+  if (value.is_polled) messages_.back().poll_time_ms = poll_request_time_ms_;
   messages_.back().has_deadband = value.is_polled && point.deadband.has_deadband();
 }
 
@@ -224,7 +232,8 @@ void Master::withdraw_omitted_points(bool is_poll_refused) {
       continue;
     }
     needs_retry |= point.polled_count != 0;
-    if (std::exchange(point.is_withdrawn, true)) continue;
+    if (point.withdrawn_progress_ms) continue;
+    point.withdrawn_progress_ms = progress_time_ms_;
     status_.increment_counter("omitted_values");
     add_message(address, point.kind, std::nullopt, last_poll_time_ms_);
   }

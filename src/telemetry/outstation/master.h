@@ -61,7 +61,7 @@ class Master final : private SessionListener {
     std::uint64_t polled_count = 0;
     std::uint64_t event_count = 0;
     std::int64_t event_time_ms = 0;
-    bool is_withdrawn = false;
+    std::optional<std::int64_t> withdrawn_progress_ms;  // the last progress before a poll omitted it
     DeadbandDetector deadband;
     // Of a state: its last value, and its changes without a tag that no event with one has followed.
     std::optional<double> number;
@@ -71,6 +71,7 @@ class Master final : private SessionListener {
   void send_bytes(std::string bytes) override { send_bytes_(std::move(bytes)); }
   void handle_start() override;
   void handle_value(Value value) override;
+  void handle_poll_request() override { poll_request_time_ms_ = time_ms_; }
   void handle_response_part() override;
   void handle_probe_answer(bool has_backlog) override;
   void handle_refusal(std::string_view reason) override;
@@ -79,6 +80,7 @@ class Master final : private SessionListener {
 
   void set_state(State state);
   void send_poll();
+  void apply_value(Value value, std::optional<std::int64_t> tag_ms);
   void add_message(std::string address, SampleKind kind, std::optional<double> number, std::int64_t earliest_time_ms);
   // Returns whether the event may be the late, tagged copy of a state that has changed again since.
   bool record_state_event(const Value& value);
@@ -108,6 +110,7 @@ class Master final : private SessionListener {
   std::int64_t last_probe_time_ms_ = 0;  // of the last answered one
   std::int64_t last_answer_time_ms_ = 0;
   std::int64_t last_poll_time_ms_ = 0;
+  std::int64_t poll_request_time_ms_ = 0;  // of its last request
   std::optional<std::int64_t> requested_poll_time_ms_;
   std::int64_t earliest_requested_poll_time_ms_ = 0;
   std::int64_t progress_time_ms_ = 0;

@@ -23,6 +23,8 @@ class SessionListener {
   // The outstation has accepted this master.
   virtual void handle_start() = 0;
   virtual void handle_value(Value value) = 0;
+  // A request of the poll is sent now. It may have waited for the answer to another.
+  virtual void handle_poll_request() = 0;
   // A long response is still arriving.
   virtual void handle_response_part() = 0;
   // With `has_backlog`, the outstation may have further events from before the probe.

@@ -41,6 +41,7 @@ class OutstationSessionTest : public testing::Test, public outstation::SessionLi
   void send_bytes(std::string bytes) override { sent_.push_back(std::move(bytes)); }
   void handle_start() override { calls_.emplace_back("start"); }
   void handle_value(outstation::Value value) override { calls_.push_back(describe_outstation_value(value)); }
+  void handle_poll_request() override {}
   void handle_response_part() override {}
   void handle_probe_answer(bool has_backlog) override { calls_.emplace_back(has_backlog ? "backlog" : "answer"); }
   void handle_refusal(std::string_view reason) override { status_.record_error("refused_polls", reason); }

@@ -479,6 +479,20 @@ TEST_F(OutstationTest, RefusedReadOfTheEventsConfirmsNothing) {
   EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(6000))));
 }
 
+TEST_F(OutstationTest, RefusedPollDoesNotShortenTheIntervalOfASwitching) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 50;
+  options_.poll_interval = Milliseconds(60'000);
+  start_gateways();
+  advance_time(3000);
+  outstation_.refuses_events = outstation_.refuses_polls = true;
+  outstation_.set_value(kBreakerAddress, 0);
+  advance_time(4060);
+  outstation_.refuses_events = outstation_.refuses_polls = false;
+  advance_time(7000);
+  EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(4000))));
+}
+
 TEST_F(OutstationTest, TaggedCopiesOfAReclosingAreNotReplayed) {
   start_gateways();
   set_value_at(1000, kBreakerAddress, 0);
@@ -587,6 +601,21 @@ TEST_F(OutstationTest, ValueFromAfterTheSnapshotDoesNotReplaceAnEndedHold) {
   set_value_at(5900, kBreakerAddress, 0);
   set_value_at(6350, kVoltageAddress, 90);
   EXPECT_THAT(read_frame(6000), Pair(100, Origin::kHeld));
+}
+
+TEST_F(OutstationTest, LatePollReplacesAnEndedHoldOnlyIfItRepeatsAnEarlierValue) {
+  outstation_.is_dnp3 = true;
+  round_trip_ms_ = 200;
+  start_gateways();
+  advance_time(3000);
+  for (const int state : {0, 1}) {
+    const int snapshot_ms = 6000 + (4000 * state);
+    set_value_at(snapshot_ms - 50, kBreakerAddress, state);
+    outstation_.set_value(kVoltageAddress, 90 + state);
+    if (state == 1) set_value_at(snapshot_ms + 290, kVoltageAddress, 80);
+    EXPECT_THAT(read_frame(snapshot_ms).first,
+                state == 0 ? testing::AnyOfArray({90.0}) : testing::AnyOfArray({0.0, 91.0}));
+  }
 }
 
 // Calibration and the evidence of alarms use only measured values.
@@ -756,6 +785,8 @@ class SeededValueTest : public SeededOutstationTest {
   void expect_last_value(const OutstationGateway& gateway, std::int64_t snapshot_ms, const OutstationFrame& frame) {
     SCOPED_TRACE(fmt::format("snapshot {}, faults:{}{}", snapshot_ms, fault_names_, describe_run()));
     EXPECT_GE(frame.value, find_voltage(gateway.voltages, snapshot_ms));
+    // Either direction may take all of the round trip, and a stall can hide when a poll was read.
+    EXPECT_TRUE(!fault_names_.empty() || frame.value <= find_voltage(voltages_, snapshot_ms + 100 + round_trip_ms_));
     if (frame.origin == Origin::kMeasured) {
       EXPECT_GE(frame.value, find_voltage(voltages_, snapshot_ms - 100 - 1));
       EXPECT_LE(frame.value, find_voltage(voltages_, snapshot_ms + 100));
@@ -784,6 +815,11 @@ TEST_P(SeededValueTest, EachFrameHasTheLastValueAndEachSnapshotTheTrueStateOrAFl
   for (const OutstationGateway& gateway : gateways_) {
     for (const auto& [snapshot_ms, frame] : gateway.frames) expect_last_value(gateway, snapshot_ms, frame);
   }
+  int absent_count = 0;
+  for (std::int64_t snapshot_ms = 6000; snapshot_ms < time_ms_ - 2000; snapshot_ms += 2000) {
+    absent_count += gateways_[0].frames.contains(snapshot_ms) || gateways_[1].frames.contains(snapshot_ms) ? 0 : 1;
+  }
+  RecordProperty("absent_count", absent_count);
   RecordProperty("snapshot_count", static_cast<int>((time_ms_ - 6000) / 2000));
   RecordProperty("suspect_count",
                  static_cast<int>(std::distance(suspect_snapshots_.lower_bound(6000), suspect_snapshots_.end())));
