@@ -94,8 +94,9 @@ void Collector::date_outstation_value(Index source, Index point, const Message& 
   // No probe confirms a state without events. The other gateway has polled it within an interval of its last probe.
   if (model_.map.points[point].is_only_polled) {
     const Milliseconds interval = std::max(config.find_outstation_options()->poll_interval, timing_.period);
-    confirmation_time_ms = std::max(std::exchange(poll_times_ms_[point], delivery.arrival.earliest_ms),
-                                    peer_time_ms - (interval + timing_.period).count());
+    const std::int64_t poll_time_ms = std::max(std::exchange(poll_times_ms_[point], delivery.arrival.earliest_ms),
+                                               peer_time_ms - (interval + timing_.period).count());
+    if (message.poll_time_ms) confirmation_time_ms = poll_time_ms;
   }
   if (confirmation_time_ms != 0) {
     delivery.arrival.earliest_ms = std::min(delivery.arrival.earliest_ms, confirmation_time_ms + 1);

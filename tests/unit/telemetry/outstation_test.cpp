@@ -515,6 +515,9 @@ TEST_F(OutstationTest, StateWithoutEventsMayHaveChangedSinceTheLastPoll) {
   advance_time(21'000);
   EXPECT_THAT(switchings_, ElementsAre(Pair(0, testing::Le(12'000))));
   EXPECT_THAT(suspect_snapshots_, testing::IsSupersetOf({12'000, 14'000, 16'000, 18'000}));
+  set_value_at(27'000, kBreakerAddress, 1, 27'000);
+  advance_time(28'000);
+  EXPECT_THAT(switchings_.back(), Pair(1, 27'000));
 }
 
 TEST_F(OutstationTest, FetchedEventsApplyToTheSnapshotThatTheyPreceded) {
