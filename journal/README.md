@@ -75,6 +75,7 @@ the manual describes today's. [bugs/](bugs/) has one note per bug, and the patch
 - [The telemetry thread's time, and the wait for omitted values](telemetry-speed.md)
 - [Reading IEC 104 and DNP3 outstations](outstations.md)
 - [What confirms an outstation's point, and how an estimate shows doubt](outstation-evidence.md)
+- [Why each condition of the telemetry remains](telemetry-conditions.md)
 - [Load profiles from meter data](load-profiles.md)
 - [A study's state and error bars](study-error-bars.md)
 

@@ -356,3 +356,13 @@ An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, 
 | The console test expects "the device reports closed" instead of "1", and `expect_doubt` the field `terminals` | The wording was the bug |
 | `test_outage_of_all_generators_is_covered` (K280) estimates a batch | Its single snapshot had the readings of idle generators, which `test_idle_generators_show_no_outage` forbids to cover. The assertion is the same, and it also checks the restoration and line sensors |
 | The last backfeed of K282 moved into `CASES` | Stricter: the phase and the secondary must be backfed, also for a bank of single-phase units |
+
+## The outstations' takeovers and refusals
+
+No independent tester has read these yet.
+
+| Change | Effect |
+|---|---|
+| `SeededOutstationTest` calls its check as a function, which `SeededValueTest` shares | The same seeds and assertions |
+| The listener of `OutstationSessionTest` counts a refusal, as the session did before | The same assertions |
+| Seeds 8317 and 10215 of `simulate` are tests again | They pass. The simulator's draws have changed since they failed, so they may not reach that case |

@@ -17,7 +17,6 @@
 | K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |
-| K220 | Needs an origin per part in `Reading` and in the stored formats |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |
 | K320 | A gap of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
@@ -31,7 +30,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | Of J23, a renumbering without labels that looks like an edit |
-| Telemetry | The set-back form of inputs-K24, now flagged; scada-9, whose [fix was undone](bugs/poll-freezes-deadband-value.md); scada-10 and 11, assumptions-4, inputs-18, inputs-K23, W6, W15 to W18, W20, W29, J14, J15, J20, J21, J31 |
+| Telemetry | J14, J15, J31; a paused gateway's old point map, and unknown states that no coordinator hears of. inputs-18, inputs-K23, the set-back form of inputs-K24, W15, W17, W18, W20 and J21 are [undecidable](telemetry-conditions.md); that page also has K260, K300, K580 and K581 |
 | Outages | The fix of [etcd's collapse](bugs/etcd-collapses-at-four-million.md) is not confirmed on many machines; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
 | Planning | workflow-13, reported-13 and 17. An import's comparison still solves its own translation. |
 

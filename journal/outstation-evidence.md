@@ -29,10 +29,13 @@ A probe at the tolerance before the snapshot is better: all later events count a
 and none with tagged IEC 104 events.
 
 The tester's fault campaign, for 200 s each at round trips of 20 and 200 ms, found no unreported wrong state and no old or torn value outside a fault. It found 1 and 6 values from 0.27 to 0.51 s after their snapshot (K221).
-The alternative is no value for the island, which would lose the snapshot of a takeover.
+The snapshot now [has no value](bugs/value-from-after-the-snapshot.md) instead.
 
 `SeededOutstationTest` has 40 seeds in the suite. Of the first 2,000, one found that a clock that is 1.5 s fast makes an event that has waited for 1.5 s look timely. A tag that is ahead now discredits the clock for an hour.
 Seeds 0 to 9,999 then passed. The test checks states, not values, and has no coordinator.
+
+`SeededValueTest` adds the values, refused polls and restarts. Seeds 0 to 9,999 found [one bug](bugs/outstation-refusals-and-copies.md), and then passed. With a switching every 16 s, 0.78% of 199,747 snapshots without faults were suspect.
+It has one outstation with one switch and one voltage, no coordinator, and no loss between the gateways. It replaces the client's schedule of attempts, and takes the logged state in place of `too_late_for`.
 
 ## Unknown switches in the estimate
 

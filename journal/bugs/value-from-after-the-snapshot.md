@@ -1,0 +1,12 @@
+# A snapshot got an outstation's value from after its time
+
+**Found by** an independent tester's fault campaign at a round trip of 200 ms: 3 of 124 snapshots had a held voltage that the device took 0.3 to 0.5 s later.
+
+**Cause.** Once a switching had ended a hold, or a new connection had none, the first value counted for the open snapshot whenever it arrived. Only a value that competed with an earlier one had a bound.
+
+**Fix.** Both have that bound: a round trip plus the tolerance. A poll whose request left before the snapshot also counts, and so does a value that repeats one within the bound.
+
+**Test.** `OutstationTest.LatePollReplacesAnEndedHoldOnlyIfItRepeatsAnEarlierValue`, and `SeededValueTest` without faults.
+
+**Cost.** More snapshots lack the value. In 900 seeds of `SeededValueTest`, with round trips up to 600 ms, a switching every 16 s and a voltage that changes every 0.7 s,
+the share rose from 1.7 to 2.0% without faults, and from 4.2 to 6.4% with a fault every 18 s.
