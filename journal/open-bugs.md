@@ -36,7 +36,6 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 
 ## Costs that need another look
 
-- With several areas, an overload of all stores now skips more snapshots than under the global shedding: 11 against 8 of 20, and 12 against 7 of 30 (K441). Overloaded workers skip fewer.
 - The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5.
 - Held meters still make the groups' factors larger, though [within a bound](tree-arithmetic.md#held-meters). limits-2 no longer skips a snapshot.
 - An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.

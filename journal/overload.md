@@ -345,13 +345,10 @@ The simulator has 100 areas (`DISABLED_HundredAreas/NodeOverloadTest`), and the 
 
 The twin does the work, so these runs shed nothing.
 
-### What stands in the way when both twins are overloaded
+### When both twins are overloaded
 
-The root needs a certificate from every area of its solve, and after the factor cutoff there is no time for a second solve through a deep tree.
-
-- **K440.** If only the tasks of both hosts are slow, they stay alive and their factor never comes: 5 of 5 skips in the simulator. Their parent should substitute, as it does for silent hosts.
-- **K441.** Shards that keep arriving until the commit cutoff cost the snapshot: at least two before the shedding starts, and one after each wrong growth. An area that sheds could instead stop waiting for
-  passes after a fixed time. That would drop exactly the groups of its slow workers, and need no controller.
+The root needs a certificate from every area of its solve. If only the tasks of both hosts of a range were slow, they stayed alive and their factor never came (K440): their parent [now substitutes](bugs/slow-hosts-skip-every-snapshot.md).
+Shards that kept arriving until the commit cutoff cost the snapshot (K441): the area [now withdraws those feeders](bugs/late-shards-cost-all-areas.md).
 
 ### A uniform overload on real processes
 
@@ -367,8 +364,20 @@ An independent tester compared the fraction per area with the global one of 9549
 | Stores, two areas, four cores | 30 | 30, 30 | 0%, 0% | 1, 0 |
 | Stores, four areas (`overload.py`) | 30 | **12, 7** | 14%, 26% | 3, 1 |
 
-So overloaded workers are handled better, and overloaded stores worse. That is open, as part of K441. A guess, untested: all areas share the stores, but each halves only its own fraction, and grows again on its own short wait.
+So overloaded workers are handled better, and overloaded stores worse. The simulator showed the same. The table has its skips of 24 snapshots, with 4 areas of 8 groups and all stores at 1.3, 2 and 3 times their capacity, and of 16 with 12 areas at 2 times. Each row includes the earlier ones.
+
+| Variant | 4 areas | 12 areas | Snapshots until all are complete again |
+|---|---|---|---|
+| One fraction for all areas, as the reference | 5, 6, 19 | 5 | 1 |
+| Before | 7, 16, 21 | 13 | 1 to 4 |
+| An overloaded area has the longest duration of the overloaded areas that share a worker or store with it | 8, 9, 19 | 7 | 1 to 3 |
+| After a failed recovery, the full load is admitted again if it fits twice, as with one area | 8, 9, 19 | 7 | 1 |
+| **The wait for the area's manifest counts** | 5, 6, 19 | 5 | 1 |
+| The final rule for withdrawals | 5, 6, 19 | 7 | 1 |
+
+An area whose shards were first in the shared queues had shown spare capacity that did not exist. And the manifest waits behind the third copies of all shards, for longer than the shards themselves.
 
 **K520.** With meters up to 1,200 ms late, the first skip of a worker overload sets `is_ingest_counted`: a pass lacks a known frame, and no worker reports itself busy yet. The flag stays until the shedding ends.
 After the overload the area waited about 100 ms for its workers, but the 1,100 ms of arriving frames counted as work, so only the probe ended the shedding, after seven partial estimates.
 Setting the flag only in skipped snapshots did not help, and was on in that run. Not setting it would have kept the shedding from starting.
+Now a skip with slow workers clears the flag, and the first recovery [ignores the ingest](bugs/late-sources-prolong-shedding.md).

@@ -142,8 +142,23 @@ bool AreaAttempt::add_shard(const ShardReport& report) {
   solve.shards.emplace(report.feeder_id(), report);
   solve.border_check.add_report(report.border());
   solve.shard_time_ms = get_round().host.get_time_ms();
+  solve.shard_durations.emplace(report.feeder_id(), solve.shard_time_ms - solve.start_time_ms);
   record_child_result();
   return true;
+}
+
+void AreaAttempt::add_slow_feeders(Duration duration, std::set<Id>& feeder_ids) const {
+  for (const auto& [solve_digest, solve] : solves_) {
+    if (!get_round().check_time_reached(solve.start_time_ms + duration.count())) {
+      continue;
+    }
+    for (const Id feeder_id : std::views::keys(factors_)) {
+      if (const auto entry = solve.shard_durations.find(feeder_id);
+          entry == solve.shard_durations.end() || entry->second > duration) {
+        feeder_ids.insert(feeder_id);
+      }
+    }
+  }
 }
 
 bool AreaAttempt::is_overdue(Id feeder_id) const {

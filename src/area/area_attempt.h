@@ -41,6 +41,8 @@ class AreaAttempt final : public Attempt {
   void resend_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
+  // Adds the feeders whose shard of any solve has not arrived within `duration` of its correction.
+  void add_slow_feeders(Duration duration, std::set<Id>& feeder_ids) const;
 
   // The following concern the newest solve. This one returns the factors whose shard is missing at `cutoff_ms` and one
   // resend interval after the corrections. If one has no substitute, that interval counts from the last shard and from
@@ -71,6 +73,7 @@ class AreaAttempt final : public Attempt {
     std::unique_ptr<CorrectionSender> corrections;
     // By feeder ID.
     std::map<Id, ShardReport> shards;
+    std::map<Id, Duration> shard_durations;  // since the corrections
     BorderCheck border_check;
     // Cluster times.
     std::int64_t start_time_ms = 0;

@@ -82,7 +82,7 @@ void AreaRound::report_load() {
     awaited = LoadMeter::Awaited::kPasses;
   } else if (const auto newest =
                  std::ranges::find_if(attempts.rbegin(), attempts.rend(), &AreaAttempt::has_sent_corrections);
-             newest != attempts.rend() && newest->awaits_shards()) {
+             newest != attempts.rend() && (newest->awaits_shards() || newest->is_storing_draft())) {
     awaited = LoadMeter::Awaited::kShards;
   }
   load_meter_.advance_meter(awaited, [this] { return has_unfinished_child(); });
@@ -93,6 +93,7 @@ bool AreaRound::adopt_topology() {
   const PlannedTopology& topology = round_.topology;
   attempts_.clear();
   speculative_attempts_.clear();
+  withdrawn_feeder_ids_.clear();
   shedding_.reset();
   admitted_feeders_.clear();
   has_passed_input_cutoff_ = are_notices_overdue_ = has_outer_conflict_ = is_speculating_ = false;
@@ -137,7 +138,7 @@ bool AreaRound::has_time_for_attempt() const {
 }
 
 bool AreaRound::check_next_attempt_due() {
-  if (exclude_unwritable_factors() || exclude_overdue_factors()) {
+  if (withdraw_slow_feeders() || exclude_unwritable_factors() || exclude_overdue_factors()) {
     return true;
   }
   const AreaAttempt& current = attempts_.back();
@@ -359,10 +360,47 @@ bool AreaRound::exclude_unwritable_factors() {
   return has_excluded;
 }
 
+// Shards that wait in a queue until the commit cutoff would cost all areas the snapshot. So the last attempt omits the
+// feeders whose shards would not fit into it, and those that share a worker with them. A slow tree has no time for that
+// attempt, but in an overloaded area the recent attempts do not show the speed of the tree.
+bool AreaRound::withdraw_slow_feeders() {
+  const HostContext& host = round_.host;
+  const Duration interval = round_.get_resend_interval();
+  const std::optional<CommitEntry>& head = host.view.get_heads().commit;
+  const bool is_tree_slow = head && get_attempt_duration(head->record) > interval &&
+                            !host.view.get_area_shedding(round_.range.first).is_overloaded();
+  if (round_.is_root() || !withdrawn_feeder_ids_.empty() || is_tree_slow ||
+      !round_.check_time_reached(round_.snapshot_id + (host.cluster.cutoffs.commit - interval).count())) {
+    return false;
+  }
+  std::set<Id> slow_ids;
+  for (const AreaAttempt& attempt : attempts_) {
+    attempt.add_slow_feeders(interval * 2 / 3, slow_ids);
+  }
+  if (slow_ids.empty()) {
+    return false;
+  }
+  std::set<std::string> slow_workers;
+  for (const Id feeder_id : slow_ids) {
+    std::ranges::copy(host.view.get_workers(feeder_id), std::inserter(slow_workers, slow_workers.end()));
+  }
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    const Id feeder_id = feeder->feeder_id();
+    const std::vector<std::string> workers = host.view.get_workers(feeder_id);
+    if (slow_ids.contains(feeder_id) || !attempts_.back().get_factors().contains(feeder_id) ||
+        std::ranges::find_first_of(workers, slow_workers) != workers.end()) {
+      withdrawn_feeder_ids_.insert(feeder_id);
+    }
+  }
+  load_meter_.report_withdrawal();
+  return true;
+}
+
 FactorSelection AreaRound::select_factors() const {
   FactorSelection selection;
   for (const FeederLayout* feeder : admitted_feeders_) {
-    if (std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder)) {
+    if (std::shared_ptr<const Factor> factor = inputs_.slots.select_factor(*feeder);
+        factor && !withdrawn_feeder_ids_.contains(feeder->feeder_id())) {
       selection[feeder->feeder_id()] = std::move(factor);
     }
   }

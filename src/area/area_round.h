@@ -67,6 +67,7 @@ class AreaRound final : public RangeRound {
   bool check_next_attempt_due();
   bool exclude_overdue_factors();
   bool exclude_unwritable_factors();
+  bool withdraw_slow_feeders();
   [[nodiscard]] FactorSelection select_factors() const;
   void start_attempt();
   bool check_speculation_due();
@@ -80,6 +81,8 @@ class AreaRound final : public RangeRound {
   std::list<AreaAttempt> attempts_;
   // At most one, and none after the first attempt.
   std::list<AreaAttempt> speculative_attempts_;
+  // No later attempt has them.
+  std::set<Id> withdrawn_feeder_ids_;
   // The passes no longer wait for the streams without a frame.
   bool is_speculating_ = false;
   std::set<std::string> answering_registries_;

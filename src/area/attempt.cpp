@@ -50,6 +50,11 @@ std::optional<RangeResult> Attempt::serve_request(const RangeRequest& request) {
   return has_streams ? std::optional(std::move(result)) : std::nullopt;
 }
 
+bool Attempt::is_storing_draft() const {
+  return std::ranges::any_of(descents_,
+                             [](const auto& entry) { return entry.second.draft && !entry.second.is_durable; });
+}
+
 std::shared_ptr<const Attempt::Reduced> Attempt::find_or_start_reduction(const std::vector<Id>& stale_bus_ids) {
   if (const auto entry = reductions_.find(stale_bus_ids); entry != reductions_.end()) {
     return entry->second;

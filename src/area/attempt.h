@@ -41,6 +41,8 @@ class Attempt {
   std::optional<RangeResult> serve_request(const RangeRequest& request);
 
   [[nodiscard]] bool has_started_reduction() const { return !reductions_.empty(); }
+  // Whether a draft's manifests are not durable yet.
+  [[nodiscard]] bool is_storing_draft() const;
 
   // The remaining methods are for the root. This one starts or continues the solve.
   void advance_solve(bool is_speculative);

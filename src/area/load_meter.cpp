@@ -10,6 +10,9 @@ void LoadMeter::record_result() {
 }
 
 void LoadMeter::advance_meter(Awaited awaited, const std::function<bool()>& lacks_known_frame) {
+  if (has_withdrawn_) {
+    return;
+  }
   const HostContext& host = round_.host;
   const bool is_shedding = host.view.get_area_shedding(round_.range.first).shed_fraction() > 0;
   if (const Awaited previous = std::exchange(awaited_, awaited); previous != awaited) {
@@ -32,6 +35,13 @@ void LoadMeter::advance_meter(Awaited awaited, const std::function<bool()>& lack
   if (is_shedding || lacks_frame ||
       work_duration_ + stalled_duration_ + open_duration >= cutoffs.commit - cutoffs.factors) {
     send_load(lacks_frame);
+  }
+}
+
+void LoadMeter::report_withdrawal() {
+  if (awaited_ == Awaited::kShards) {
+    has_withdrawn_ = is_finished_ = true;
+    send_load(/*lacks_known_frame=*/false);
   }
 }
 

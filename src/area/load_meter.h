@@ -9,6 +9,7 @@ namespace gridse::protocol {
 
 class LoadMeter {
  public:
+  // kShards includes the area's manifest, which waits in the same stores' queues.
   enum class Awaited : std::uint8_t { kNothing, kPasses, kShards };
 
   explicit LoadMeter(RoundContext& round) : round_(round) {}
@@ -18,6 +19,8 @@ class LoadMeter {
   // Called after each advance of the round. An area that sheds reports when it has all shards. That one, and any that
   // has waited for long, reports shortly before the commit cutoff.
   void advance_meter(Awaited awaited, const std::function<bool()>& lacks_known_frame);
+  // If the area has given up a wait for shards, this is its last report.
+  void report_withdrawal();
 
  private:
   void send_load(bool lacks_known_frame) const;
@@ -31,6 +34,7 @@ class LoadMeter {
   // Of the earlier waits.
   Duration stalled_duration_{0};
   bool is_finished_ = false;
+  bool has_withdrawn_ = false;
   bool has_passed_report_time_ = false;
 };
 

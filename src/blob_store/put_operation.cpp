@@ -21,16 +21,16 @@ constexpr std::size_t kBytesPerOperation = std::size_t{8} << 20;
 class PutBlobsOperation final : public StoreOperation {
  public:
   PutBlobsOperation(StoreChannel& channel, std::optional<std::string> recipient, std::vector<Blob> blobs,
-                    Duration timeout, BlobClient::PutCallback callback)
+                    Duration timeout, BlobClient::PutCallback callback, HintUse hints)
       : StoreOperation(channel),
         recipient_(std::move(recipient)),
         blobs_(std::move(blobs)),
         timeout_(timeout),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        hints_(hints) {
     assign_blobs();
   }
 
-  void set_hint_use(HintUse hints) { hints_ = hints; }
   void set_blob_callback(std::function<void(std::size_t)> on_durable) { on_durable_ = std::move(on_durable); }
 
  private:
@@ -224,13 +224,13 @@ class PutBlobsOperation final : public StoreOperation {
   std::vector<Blob> blobs_;
   Duration timeout_;
   BlobClient::PutCallback callback_;
+  HintUse hints_;
   std::function<void(std::size_t)> on_durable_;
   std::set<std::size_t> reported_indices_;
   std::vector<Copies> copies_;                   // Per blob.
   std::map<std::string, Batch> unacknowledged_;  // By store.
   std::int64_t store_version_ = 0;
   bool has_resent_ = false;  // Since the last probes.
-  HintUse hints_ = HintUse::kAllowed;
   bool is_writing_hints_ = false;
   Duration start_time_ = channel_.get_environment().get_monotonic_time();
 };
@@ -239,8 +239,8 @@ class PutBlobsOperation final : public StoreOperation {
 
 void BlobClient::put_independent_blobs(std::vector<Blob> blobs, Duration timeout,
                                        std::function<void(std::size_t)> on_durable) {
-  const auto operation =
-      std::make_shared<PutBlobsOperation>(channel_, std::nullopt, std::move(blobs), timeout, [](bool) {});
+  const auto operation = std::make_shared<PutBlobsOperation>(
+      channel_, std::nullopt, std::move(blobs), timeout, [](bool) {}, HintUse::kAllowed);
   operation->set_blob_callback(std::move(on_durable));
   operation->start(timeout);
 }
@@ -265,8 +265,7 @@ void start_put_operation(StoreChannel& channel, std::optional<std::string> recip
     };
   }
   const auto operation = std::make_shared<PutBlobsOperation>(channel, std::move(recipient), std::move(blobs), timeout,
-                                                             std::move(callback));
-  operation->set_hint_use(hints);
+                                                             std::move(callback), hints);
   operation->start(timeout);
 }
 

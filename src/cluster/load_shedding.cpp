@@ -43,7 +43,7 @@ bool is_area_busy(const SnapshotLoad& load, const Cutoffs& cutoffs) {
 bool is_one_of_several(const SnapshotLoad& load) { return load.tree_duration > Duration(0); }
 
 bool would_full_load_fit(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  if (load.is_unfinished || (state.has_tried_recovery() && is_one_of_several(load))) {
+  if (load.is_unfinished) {
     return false;
   }
   const Duration limit = cutoffs.commit / (state.has_tried_recovery() ? kRepeatedRecoveryMargin : 1);

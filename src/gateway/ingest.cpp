@@ -143,7 +143,7 @@ class GatewayIngest final : public Ingest {
       return;
     }
     start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)), model_version,
-                      add_backpressure(snapshot_id, std::move(callback))});
+                      add_backpressure(snapshot_id, stream, std::move(callback))});
   }
 
   FrameResult declare_stream_failed(SnapshotId snapshot_id, const std::string& stream) override {
@@ -288,13 +288,20 @@ class GatewayIngest final : public Ingest {
     return std::nullopt;
   }
 
+  bool is_area_shedding(SnapshotId snapshot_id, const std::string& stream) {
+    const std::optional<CommitEntry>& head = view_.get_heads().commit;
+    const std::optional<ModelStream> found =
+        head && !head->record.area_shedding().empty() ? routers_.find_model_stream(snapshot_id, stream) : std::nullopt;
+    return (found ? view_.get_area_shedding(found->area) : view_.get_load_shedding()).shed_fraction() > 0;
+  }
+
   // A saturated gateway would spend the rest of the period on frames that are too late, and starve its readers.
   // Withholding its responses until the next snapshot keeps the sources from sending them (journal/overload.md).
-  FrameCallback add_backpressure(SnapshotId snapshot_id, FrameCallback callback) {
-    return [this, snapshot_id, callback = std::move(callback),
+  FrameCallback add_backpressure(SnapshotId snapshot_id, const std::string& stream, FrameCallback callback) {
+    return [this, snapshot_id, stream, callback = std::move(callback),
             start_time = environment_.get_monotonic_time()](const FrameResult& result) {
       const Duration snapshot_age = get_snapshot_age(snapshot_id);
-      const bool is_shedding = view_.get_load_shedding().shed_fraction() > 0;
+      const bool is_shedding = is_area_shedding(snapshot_id, stream);
       const bool is_saturated =
           is_shedding || environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_resend_interval();
       const bool is_late =

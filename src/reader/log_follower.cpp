@@ -126,10 +126,7 @@ void LogFollower::handle_message(const Envelope& message) {
   if (message.has_commit_notice()) {
     observe_commit(decode_entry<CommitRecord>(message.commit_notice().record(), message.commit_notice().revision()));
   } else if (message.has_topology_notice()) {
-    for (const std::string& bytes : message.topology_notice().earlier_records()) {
-      keep_topology(decode_record<TopologyRecord>(bytes));
-    }
-    keep_topology(decode_record<TopologyRecord>(message.topology_notice().record()));
+    keep_topologies(message.topology_notice());
   } else if (const HeartbeatReply& reply = message.heartbeat_reply(); reply.probe_id() != 0) {
     announced_id_ = std::max(announced_id_, reply.decided_snapshot_id());
     reply_time_ = environment_.get_monotonic_time();
@@ -137,12 +134,18 @@ void LogFollower::handle_message(const Envelope& message) {
   }
 }
 
-void LogFollower::keep_topology(const TopologyRecord& record) {
-  TopologyRecord& entry = recent_topologies_[record.version()];
-  recent_topology_bytes_ += record.ByteSizeLong() - entry.ByteSizeLong();
-  entry = record;
+// The versions of a notice are consecutive, and most are never read.
+void LogFollower::keep_topologies(const RecordNotice& notice) {
+  const auto keep_record = [this](TopologyVersion version, const std::string& bytes) {
+    recent_topology_bytes_ += recent_topologies_.try_emplace(version, bytes).second ? bytes.size() : 0;
+  };
+  TopologyVersion version = decode_record<TopologyRecord>(notice.record()).version() - notice.earlier_records_size();
+  for (const std::string& bytes : notice.earlier_records()) {
+    keep_record(version++, bytes);
+  }
+  keep_record(version, notice.record());
   while (recent_topologies_.size() > kRecordsPerRead || recent_topology_bytes_ > kLogPageBytes) {
-    recent_topology_bytes_ -= recent_topologies_.extract(recent_topologies_.begin()).mapped().ByteSizeLong();
+    recent_topology_bytes_ -= recent_topologies_.extract(recent_topologies_.begin()).mapped().size();
   }
 }
 
@@ -192,7 +195,9 @@ Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion>
     return load_updates(log_reader_, {record}).then([](const auto& records) { return records.front(); });
   };
   // A record never changes. Without this, each area's alarms would cost etcd a write and a read per snapshot.
-  if (version && recent_topologies_.contains(*version)) return load_update(recent_topologies_.at(*version));
+  if (version && recent_topologies_.contains(*version)) {
+    return load_update(decode_record<TopologyRecord>(recent_topologies_.at(*version)));
+  }
   return read_heads().then([=, this](const LogHeads& heads) {
     if (!heads.topology) {
       throw UnavailableError("the coordinators have not stored the network yet");

@@ -14,6 +14,8 @@
 
 namespace gridse::protocol {
 
+class RecordNotice;
+
 class LogFollower {
  public:
   LogFollower(Environment& environment, BlobClient& blobs)
@@ -61,7 +63,7 @@ class LogFollower {
  private:
   Future<std::vector<TopologyRecord>> read_stored_topologies(TopologyVersion first_version,
                                                              TopologyVersion last_version);
-  void keep_topology(const TopologyRecord& record);
+  void keep_topologies(const RecordNotice& notice);
   void observe_commit(const CommitEntry& entry);
   void append_commit(const CommitEntry& entry);
   void fetch_next_commits();
@@ -75,8 +77,8 @@ class LogFollower {
   std::function<void(const CommitRecord&)> commit_observer_;
   // The end of the verified hash chain, by snapshot_id, without gaps.
   std::map<SnapshotId, CommitEntry> recent_;
-  // From the newest notices, so with gaps.
-  std::map<TopologyVersion, TopologyRecord> recent_topologies_;
+  // Encoded. From the newest notices, so with gaps. A ClusterView keeps only those of the undecided snapshots.
+  std::map<TopologyVersion, std::string> recent_topologies_;
   std::size_t recent_topology_bytes_ = 0;
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
   SnapshotId observed_id_ = 0;

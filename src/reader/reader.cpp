@@ -43,15 +43,16 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   }
 }
 
-// Several notices of each snapshot name the same layout. A repetition only keeps its plans in the cache.
+// Several notices of each snapshot name the same layout. One preload per snapshot keeps its plans in the cache.
 void Reader::refresh_plans(const BlobReference& layout) {
-  constexpr Duration kPreloadInterval{1000};
-  const Duration time = environment.get_monotonic_time();
-  std::erase_if(preload_times_, [&](const auto& entry) { return time - entry.second > kPreloadInterval; });
-  if (preload_times_.try_emplace(layout.digest(), time).second) {
+  if (const SnapshotId followed_id = log.get_followed_id();
+      std::exchange(preload_snapshot_id_, followed_id) != followed_id) {
+    preloaded_layouts_.clear();
+  }
+  if (preloaded_layouts_.insert(layout.digest()).second) {
     preload_plans(layout).on_ready([this, digest = layout.digest()](const Future<std::monostate>& load) {
       if (load.get_error()) {
-        preload_times_.erase(digest);
+        preloaded_layouts_.erase(digest);
       }
     });
   }

@@ -63,8 +63,9 @@ struct Reader final : Role {
  private:
   void refresh_plans(const BlobReference& layout);
 
-  // By layout digest; monotonic.
-  std::map<Digest, Duration> preload_times_;
+  // Since the outcome of `preload_snapshot_id_`.
+  std::set<Digest> preloaded_layouts_;
+  SnapshotId preload_snapshot_id_ = 0;
 };
 
 }  // namespace gridse::protocol

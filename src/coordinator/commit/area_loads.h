@@ -5,11 +5,15 @@
 // feeder.
 
 #include <map>
+#include <set>
 
 #include "cluster/load_shedding.h"
 #include "cluster/schema/messages.pb.h"
 
 namespace gridse::protocol {
+
+// The workers and stores of each area that is overloaded.
+using AreaNodes = std::map<Index, std::set<std::string>>;
 
 class AreaLoads {
  public:
@@ -19,9 +23,18 @@ class AreaLoads {
 
   // Sets record.area_shedding from that of `previous`, the record before it. `root_load` is the whole snapshot's.
   void update_shedding(const CommitRecord& previous, const SnapshotLoad& root_load, Index area_count,
-                       const Cutoffs& cutoffs, CommitRecord& record) const;
+                       const Cutoffs& cutoffs, const AreaNodes& area_nodes, CommitRecord& record) const;
 
  private:
+  struct Measurement {
+    Duration duration{0};
+    // Areas share nodes, so none has shown spare capacity in a snapshot that another has cost.
+    bool was_interrupted = false;
+    bool is_ingest_counted = false;
+  };
+
+  [[nodiscard]] Measurement measure_area(const AreaLoad& load, const LoadShedding& state, bool is_skipped,
+                                         const Cutoffs& cutoffs) const;
   // Returns the report of the host that has got furthest, or nullptr. The other host may be slow itself.
   [[nodiscard]] const AreaLoad* select_load(Index area) const;
   // Without the time of the ingest.

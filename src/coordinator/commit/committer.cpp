@@ -27,6 +27,20 @@ CommitRecord make_frameless_skip(SnapshotId first_snapshot_id, SnapshotId last_s
                      {NO_FRAMES, "no frame reached a coordinator before the cutoff"});
 }
 
+AreaNodes list_overloaded_area_nodes(ClusterView& view) {
+  AreaNodes nodes;
+  const std::optional<LoadedTopology> topology =
+      view.get_heads().commit.value().record.area_shedding().empty() ? std::nullopt : view.find_newest_topology();
+  for (const FeederLayout& feeder : (topology ? *topology->layout : Layout::default_instance()).feeders()) {
+    if (view.get_area_shedding(feeder.area()).is_overloaded()) {
+      std::set<std::string>& names = nodes[feeder.area()];
+      std::ranges::copy(view.get_workers(feeder.feeder_id()), std::inserter(names, names.end()));
+      names.insert(feeder.plan().stores().begin(), feeder.plan().stores().end());
+    }
+  }
+  return nodes;
+}
+
 }  // namespace
 
 void Committer::record_message(const std::string& sender, const Envelope& message) {
@@ -152,7 +166,8 @@ void Committer::add_load_feedback(CommitRecord& record) {
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   const std::optional<PlannedTopology> topology = context_.view.find_newest_planned_topology();
   if (const Index area_count = topology ? topology->index->areas_size() : 0; area_count > 1) {
-    load.areas.update_shedding(head->record, load.root, area_count, cutoffs, record);
+    load.areas.update_shedding(head->record, load.root, area_count, cutoffs, list_overloaded_area_nodes(context_.view),
+                               record);
   } else {
     *record.mutable_load_shedding() = update_load_shedding(head->record.load_shedding(), load.root, cutoffs);
   }

@@ -29,7 +29,7 @@ class AreaLoadsTest : public testing::Test {
         loads.record_busy_worker();
       }
       CommitRecord record;
-      loads.update_shedding(head_, root_load, kAreaCount, Cutoffs(), record);
+      loads.update_shedding(head_, root_load, kAreaCount, Cutoffs(), area_nodes_, record);
       head_ = record;
     }
     std::vector<Index> areas;
@@ -42,6 +42,7 @@ class AreaLoadsTest : public testing::Test {
   }
 
   bool has_busy_worker_ = false;
+  AreaNodes area_nodes_;
 
  private:
   static constexpr Index kAreaCount = 100;
@@ -79,8 +80,29 @@ TEST_F(AreaLoadsTest, SheddingEndsWithoutAPublication) {
   EXPECT_THAT(add_outcomes(std::vector(15, SnapshotLoad{.is_unfinished = true})), testing::IsEmpty());
 }
 
+TEST_F(AreaLoadsTest, FastAreaKeepsSheddingOnlyIfItSharesANodeWithASlowOne) {
+  area_nodes_ = {{3, {"store-0"}}, {5, {"store-1"}}, {7, {"store-1", "store-2"}}};
+  for (const Index area : {3, 5, 7}) {
+    set_work(area, 1000);
+  }
+  ASSERT_THAT(add_outcomes({kSkip, kSkip}), testing::ElementsAre(3, 5, 7));
+  set_work(3, 100);
+  set_work(5, 100);
+  EXPECT_THAT(add_outcomes({kPublication}), testing::ElementsAre(5, 7));
+}
+
+TEST_F(AreaLoadsTest, WithdrawalCountsAsASkipOfItsArea) {
+  for (const Index area : {3, 7}) {
+    AreaLoad& load = set_work(area, area == 3 ? 200 : 1200);
+    load.set_shard_wait_ms(140);
+    load.set_is_finished(true);
+  }
+  set_work(5, 1200).set_is_finished(true);
+  EXPECT_THAT(add_outcomes({kPublication, kPublication}), testing::ElementsAre(7));
+}
+
 // The reports are those of slow workers and of meters that are up to 1,200 ms late. Only the workers recover.
-TEST_F(AreaLoadsTest, DISABLED_LateSourcesDoNotProlongShedding) {
+TEST_F(AreaLoadsTest, LateSourcesDoNotProlongShedding) {
   AreaLoad& load = set_work(7, 0);
   load.set_stalled_ms(450);
   load.set_ingest_ms(1180);

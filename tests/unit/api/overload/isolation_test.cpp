@@ -1,5 +1,6 @@
 // Nodes of a cluster with many areas get five times the work that fits before the commit cutoff.
 
+#include "cluster/load_shedding.h"
 #include "cluster/log_keys.h"
 #include "cluster/node_tree.h"
 #include "cluster/record_codec.h"
@@ -54,8 +55,13 @@ class OverloadedCluster : public SubstationCluster {
   std::optional<std::set<Index>> run_snapshot() {
     const SnapshotId snapshot_id = begin_snapshot();
     end_times_.clear();  // The roles cancel the tasks of an expired snapshot, and a transport drops its messages.
+    const bool omits_stream = omits_stream_while_shedding && select_area_shedding(head_, 0).shed_fraction() > 0;
+    const std::string omitted_stream = omits_stream ? areas_[0].at("streams").at(0).get<std::string>() : "";
     for (const Json& area : areas_) {
       for (const std::string stream : area.at("streams")) {
+        if (stream == omitted_stream) {
+          continue;
+        }
         for (const std::string url : area.at("gateways")) {
           start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, frames_[stream]},
                         std::stoi(url.substr(url.find('-') + 1)));
@@ -68,6 +74,11 @@ class OverloadedCluster : public SubstationCluster {
     }
     const auto manifest =
         protocol::decode_record<protocol::Manifest>(manifests_.at(head_.last_publication().manifest().digest()));
+    if (omits_stream) {
+      ++omission_count;
+      missing_count += std::ranges::count(manifest.missing_streams(), omitted_stream);
+      absence_count = manifest.absent_streams().at(0).estimate_count();
+    }
     std::set<Index> incomplete_areas;
     for (Index area = 0; area < areas_.size(); ++area) {
       const auto is_missing = [&](const std::string& stream) {
@@ -102,6 +113,9 @@ class OverloadedCluster : public SubstationCluster {
       }
       EXPECT_EQ(head_.load_shedding().shed_fraction(), 0);
     }
+    for (Index area = 0; checks_backpressure && area < areas_.size(); ++area) {
+      EXPECT_EQ(is_late_frame_answered_at_once(area), select_area_shedding(head_, area).shed_fraction() == 0) << area;
+    }
     EXPECT_TRUE(std::ranges::includes(served_areas, result.shed_areas));
     item_durations_.clear();
     for (int count = 0; count < result.recovery_count + 3 && count < 40; ++count) {
@@ -111,6 +125,17 @@ class OverloadedCluster : public SubstationCluster {
                fmt::join(names, " and "), served_areas.size(), areas_.size(), result.complete_count, result.skip_count,
                snapshot_count, result.disturbed_count, result.shed_areas.size(), result.recovery_count);
     return result;
+  }
+
+  // Sends the area's first frame again, after the snapshot's outcome.
+  bool is_late_frame_answered_at_once(Index area) {
+    const std::string stream = areas_[area].at("streams").at(0);
+    const std::string url = areas_[area].at("gateways").at(0);
+    const Exchange& exchange = start_request(
+        {"POST", fmt::format("/v1/snapshots/{}/streams/{}", head_.snapshot_id(), stream), {}, frames_[stream]},
+        std::stoi(url.substr(url.find('-') + 1)));
+    simulation.run_for(Duration(10));
+    return exchange.status != 0;
   }
 
   // Those with `prefix` that serve `area`.
@@ -126,6 +151,15 @@ class OverloadedCluster : public SubstationCluster {
 
   // Whether received messages wait in a node's queue too, as its tasks do.
   bool queues_messages = false;
+  // At the end of an overload.
+  bool checks_backpressure = false;
+  // The first stream of area 0. The counts are of the estimates without its frame, of those that name it as missing,
+  // and the newest one's count of its absences.
+  bool omits_stream_while_shedding = false;
+  std::uint32_t omission_count = 0;
+  std::uint32_t missing_count = 0;
+  std::uint32_t absence_count = 0;
+  std::map<protocol::Envelope::BodyCase, int> sent_counts;
 
  private:
   using FractionalDuration = std::chrono::duration<double, std::milli>;
@@ -154,6 +188,7 @@ class OverloadedCluster : public SubstationCluster {
   }
 
   void observe_message(const std::string& sender, const std::string& receiver, const protocol::Envelope& message) {
+    ++sent_counts[message.body_case()];
     if (message.has_commit_notice()) {
       auto record = protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record());
       head_ = record.snapshot_id() > head_.snapshot_id() ? std::move(record) : head_;
@@ -218,7 +253,6 @@ INSTANTIATE_TEST_SUITE_P(TenAreas, NodeOverloadTest, make_overload_cases(10, 5))
 // These take minutes. Run them with --gtest_also_run_disabled_tests.
 INSTANTIATE_TEST_SUITE_P(DISABLED_HundredAreas, NodeOverloadTest, make_overload_cases(100, 30));
 
-// Only shards that keep arriving until the commit cutoff cost a snapshot, and that depends on the factor.
 // overload_nodes checks that no other area sheds.
 TEST(OverloadIsolationTest, OnlyTheAreasOfOverloadedWorkersShedFeeders) {
   OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/8);
@@ -266,18 +300,58 @@ TEST(OverloadIsolationTest, LostResponseToACommitCausesNoTransactionOfAnAreaNode
   EXPECT_EQ(area_transaction_count, 0);
 }
 
-// Open bugs. tests/system/test_known_protocol_issues.py expects these tests to fail.
-TEST(OverloadIsolationTest, DISABLED_OverloadedHostsOfOneAreaCostNoSnapshot) {
-  OverloadedCluster cluster(/*area_count=*/6, /*substations_per_area=*/4);
-  EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("area", 0), /*snapshot_count=*/5).skip_count, 0);
+// With 20 areas, the same nodes also host a region.
+TEST(OverloadIsolationTest, OverloadedHostsOfOneAreaCostNoSnapshot) {
+  for (const auto& [area_count, substations_per_area] : {std::pair(6, 4), {20, 2}}) {
+    OverloadedCluster cluster(area_count, substations_per_area);
+    cluster.sent_counts.clear();
+    cluster.run_snapshot();
+    const int normal_count = cluster.sent_counts[protocol::Envelope::kFactorBatch];
+    EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("area", 0), /*snapshot_count=*/5).complete_count, 5);
+    cluster.sent_counts.clear();
+    cluster.run_snapshot();
+    EXPECT_EQ(cluster.sent_counts[protocol::Envelope::kFactorBatch], normal_count) << "a substitute is still running";
+  }
 }
 
-TEST(OverloadIsolationTest, DISABLED_OverloadedWorkersOfOneAreaCostNoSnapshot) {
+TEST(OverloadIsolationTest, OverloadedWorkersOfOneAreaCostNoSnapshot) {
   OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/8);
   const std::set<std::string> workers = cluster.list_area_nodes("worker", 0);
   for (const double factor : {1.3, 2.0, 5.0}) {
     ASSERT_EQ(cluster.overload_nodes(workers, /*snapshot_count=*/3, factor).skip_count, 0);
   }
+}
+
+TEST(OverloadIsolationTest, AreasThatShareOverloadedStoresShedTogether) {
+  OverloadedCluster cluster(/*area_count=*/4, /*substations_per_area=*/8);
+  const OverloadedCluster::Result result =
+      cluster.overload_nodes({"store-0", "store-1", "store-2", "store-3"}, /*snapshot_count=*/24, /*factor=*/2);
+  EXPECT_LE(result.skip_count, 8);
+  EXPECT_LE(result.recovery_count, 2);
+}
+
+TEST(OverloadIsolationTest, OnlyAnAreaThatShedsWithholdsItsRepliesToLateFrames) {
+  OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/4);
+  cluster.checks_backpressure = true;
+  const OverloadedCluster::Result result =
+      cluster.overload_nodes(cluster.list_area_nodes("worker", 0), /*snapshot_count=*/3, /*factor=*/2);
+  EXPECT_FALSE(result.shed_areas.empty());
+  EXPECT_TRUE(result.has_unserved_area);
+}
+
+// Backpressure keeps the frames of an overloaded area out.
+TEST(OverloadIsolationTest, StreamOfShedFeedersIsNotCountedAsAbsent) {
+  OverloadedCluster cluster(/*area_count=*/2, /*substations_per_area=*/8);
+  cluster.omits_stream_while_shedding = true;
+  cluster.overload_nodes(cluster.list_area_nodes("store", 0), /*snapshot_count=*/8, /*factor=*/1.3);
+  EXPECT_GT(cluster.omission_count, cluster.missing_count);
+  EXPECT_EQ(cluster.absence_count, cluster.missing_count);
+}
+
+// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+TEST(OverloadIsolationTest, DISABLED_OverloadedStoresOfOneAreaCostNoSnapshot) {
+  OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/2);
+  EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("store", 0), /*snapshot_count=*/3).skip_count, 0);
 }
 
 }  // namespace
