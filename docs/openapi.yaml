@@ -1265,6 +1265,10 @@ components:
           $ref: *columns
           description: Per unit on 1 MVA. The `origin` is `measured`, `held` or `pseudo`
           required: [id, zone_id, quantity, value, variance, origin]
+        steps:
+          $ref: *columns
+          description: Only if there are any (readings.md). The `size` is the earlier value minus the later one
+          required: [id, zone_id, size]
 
     FrozenSensors:
       $ref: *publication

@@ -71,6 +71,6 @@ A threshold of 1.5 times the largest recent change was tried first. Under white 
 - Growth of the other loads by two thirds of the step reads like the load's return. Any reported switching in the feeder ends a step too.
 - A flow with a loop or another feeder beyond it, as in all but the last part of a split feeder: a switching there would not change its digest.
 - A bus that the substation shares keeps its sigma. That shows only if the head opens, and its reading is then missing.
-- `/inputs` and an exported case do not list the steps, and the promise checker would report their error bars as unexplained.
+- An exported case lacks the steps. The promise checker accepts an outage's error bars in a feeder for which `/inputs` lists one, and does not check the step or the fit.
 
 **Tests.** `test_flow_steps.py`, `test_outage_of_all_generators_is_covered`, `StepDetectorTest` and `FlowStepsTest`.

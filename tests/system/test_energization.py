@@ -19,7 +19,8 @@ new transformer.shop buses=[yard.1.2.3.4 shop] conns=[wye delta] kvs=[12.47 0.48
 new load.shop bus1=shop conn=delta kv=0.48 kw=30 kvar=4 model=2
 """
 FLOATING_BANK = "".join(
-    f"new transformer.unit{phase} phases=1 buses=[yard.{phase}.4 shop.{phase}.{phase % 3 + 1}] kvs=[7.2 0.48] kvas=[99 99]\n"
+    f"new transformer.unit{phase} phases=1 buses=[yard.{phase}.4 shop.{phase}.{phase % 3 + 1}]"
+    " kvs=[7.2 0.48] kvas=[99 99]\n"
     for phase in (1, 2, 3)
 )
 SINGLE_PHASED_SHOP = {("yard", 2), ("shop", 1), ("shop", 2), ("shop", 3)}

@@ -75,12 +75,13 @@ def find_idle_buses(problem: Problem, model: ErrorModel, meters: Meters, doubted
     """Returns the buses that may be without supply.
 
     They are in a subtree with mostly zero readings, or in one with a zero flow, in or above it, and no trusted value
-    other than zero. It needs no zero flow after a late change, or if it has held loads: loads that have moved to
-    another feeder, or have dropped since their report, read like an outage.
+    other than zero. It needs no zero flow after a late change or a step, or if it has held loads: loads that have
+    moved to another feeder, or have dropped since their report, read like an outage.
     """
     (majorities, flow_buses), idle_buses = _count_zero_readings(problem, meters), set[int]()
     flow_roots, supplied_roots = set(flow_buses), _find_supplied_buses(problem, model, meters, doubted_ids)
     flow_roots |= {bus for bus, key, _ in meters if model.origins.get(key) == "held"}
+    flow_roots |= set(np.flatnonzero(problem.network.select_buses(model.stepped_node_ids)).tolist())
     for tree in build_feeder_trees(problem.network, model):
         for parent, child in reversed(tree.branches.values()):
             majorities[parent] += majorities[child]

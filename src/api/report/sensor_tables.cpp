@@ -132,6 +132,24 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
   return table.take_table();
 }
 
+// Returns nothing without a step, so the inputs of earlier releases keep their bytes.
+std::optional<Table> make_step_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<double>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (std::size_t index = 0; index < zone.readings.size(); ++index) {
+      if (const double size = zone.readings[index].step; size != 0) {
+        add_reading_row(zone, index, rows, size);
+      }
+    }
+  }
+  if (rows.empty()) {
+    return std::nullopt;
+  }
+  TableBuilder table = start_sensor_table("steps", rows, JsonLayout::kColumns, has_phases(zones));
+  table.add_column("size", [](const auto& row) { return row.details; });
+  return table.take_table();
+}
+
 Table make_frozen_table(const std::vector<SelectedZone>& zones) {
   std::vector<SensorRow<std::monostate>> rows;
   for (const SelectedZone& zone : zones) {
@@ -158,7 +176,11 @@ std::vector<Table> make_state_tables(const std::vector<SelectedZone>& zones,
 
 std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones,
                                      const protocol::EstimateFilter& /*filter*/) {
-  return list_tables(make_reading_table(zones), make_zone_table(zones));
+  std::vector<Table> tables = list_tables(make_reading_table(zones), make_zone_table(zones));
+  if (std::optional<Table> steps = make_step_table(zones)) {
+    tables.push_back(std::move(*steps));
+  }
+  return tables;
 }
 
 std::vector<Table> make_frozen_tables(const std::vector<SelectedZone>& zones,

@@ -25,6 +25,23 @@ struct SubtreePowers {
   int stop_count = 0;  // of generators, and of flows from them
   bool has_tie = false;
 
+  // `reading` may be null.
+  void add_appliance(const grid::PlanAppliance& appliance, const grid::Reading* reading, double mean_power) {
+    const bool is_load = appliance.kind == grid::ApplianceKind::kLoad;
+    if (reading != nullptr && reading->origin == grid::Origin::kMeasured) {
+      const double net_load = (is_load ? 1 : -1) * reading->value[0];
+      metered_load += net_load;
+      metered_generation += std::max(-net_load, 0.0);
+      return;
+    }
+    double power = std::abs(appliance.specified_power.value_or(0).real());
+    if (appliance.profile && is_load) power *= appliance.profile->level;
+    if (reading != nullptr && is_load) power = std::abs(reading->value[0]);
+    if (!(power > 0)) power = mean_power;
+    (is_load ? load : generation) += power;
+    squared_loads += is_load ? square(power) : 0;
+  }
+
   void add_subtree(const SubtreePowers& other) {
     metered_load += other.metered_load;
     load += other.load;
@@ -110,21 +127,8 @@ class StepMatcher {
     for (auto next = sensors.begin(); const grid::PlanAppliance& appliance : plan.appliances) {
       const Index sensor = *next++;
       const Index vertex = model_.tree.bus_vertices[zone][plan.nodes[appliance.node].bus];
-      if (!appliance.is_connected || vertex == kNoIndex || appliance.kind < grid::ApplianceKind::kLoad) continue;
-      SubtreePowers& powers = powers_[vertex];
-      const bool is_load = appliance.kind == grid::ApplianceKind::kLoad;
-      if (sensor != kNoIndex && readings[sensor].origin == grid::Origin::kMeasured) {
-        const double load = (is_load ? 1 : -1) * readings[sensor].value[0];
-        powers.metered_load += load;
-        powers.metered_generation += std::max(-load, 0.0);
-        continue;
-      }
-      double power = std::abs(appliance.specified_power.value_or(0).real());
-      if (appliance.profile && is_load) power *= appliance.profile->level;
-      if (sensor != kNoIndex && is_load) power = std::abs(readings[sensor].value[0]);
-      if (!(power > 0)) power = mean_power;
-      (is_load ? powers.load : powers.generation) += power;
-      powers.squared_loads += is_load ? square(power) : 0;
+      if (appliance.is_connected && vertex != kNoIndex && appliance.kind >= grid::ApplianceKind::kLoad)
+        powers_[vertex].add_appliance(appliance, sensor == kNoIndex ? nullptr : &readings[sensor], mean_power);
     }
   }
 

@@ -93,6 +93,16 @@ TEST_F(FlowStepsTest, OutageIsCoveredAtEachGatewayUntilTheLoadReturns) {
   for (const int gateway : {1, 0, 1}) EXPECT_FALSE(publish_readings(kLoadCount, gateway));
 }
 
+TEST_F(FlowStepsTest, InputsListTheStep) {
+  const auto read_inputs = [this](int load_count) {
+    return get_json(fmt::format("/v1/estimates/{}/inputs?wait_ms=10000", send_readings(load_count, 0)));
+  };
+  EXPECT_FALSE(read_inputs(kLoadCount).contains("steps"));
+  const Json steps = read_inputs(kSuppliedLoadCount).at("steps");
+  EXPECT_EQ(steps.at("id"), Json::array({kFlowSensorId}));
+  EXPECT_NEAR(steps.at("size").at(0), (kLoadCount - kSuppliedLoadCount) * kLoadPower / kBasePower, 0.03);
+}
+
 TEST_F(FlowStepsTest, StepAndItsEndOutlastRestarts) {
   EXPECT_TRUE(publish_readings(kSuppliedLoadCount));
   for (const int gateway : {0, 1}) {

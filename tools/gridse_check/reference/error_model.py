@@ -40,6 +40,7 @@ class ErrorModel:
     With `weights`, each row has the listed mean and covariance instead of those that the reference would choose.
     `origins` has the label of each `held` or `pseudo` value, by sensor ID.
     With `has_late_change`, the readings are those of other switch states.
+    `stepped_node_ids` are the nodes of the feeders in which a reading has a step.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.
     """
 
@@ -53,6 +54,7 @@ class ErrorModel:
     calibration: Calibration = NO_CALIBRATION
     origins: Mapping[int, str] = field(default_factory=dict)
     has_late_change: bool = False
+    stepped_node_ids: Set[int] = frozenset()
     has_priors: bool = True
     fits_priors: bool = True
 

@@ -28,7 +28,7 @@ from gridse_check.promises.checks.values import (
     list_suspect_nodes,
 )
 from gridse_check.promises.checks.views import HistoryRows, check_formats, check_history_rows
-from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
+from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values, list_stepped_nodes
 from gridse_check.promises.grid import Grid, SwitchState, read_grid
 from gridse_check.promises.record import Kind, Record, open_record
 from gridse_check.promises.workload.requests import build_calibration_paths
@@ -83,7 +83,7 @@ def _compare_with_offline_estimate(
     expected = recompute_estimate(
         executable, grid, publication.switch_state, frames, estimate, inputs, topology["tolerances"], calibration
     )
-    compare_phases(estimate, expected, findings)
+    compare_phases(estimate, expected, list_stepped_nodes(estimate, inputs), findings)
     for body in flows:
         compare_phase_flows(body, expected, findings)
     findings.coverage["estimates compared with the offline command, per phase"] += 1

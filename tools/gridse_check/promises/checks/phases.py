@@ -19,6 +19,7 @@ from gridse_check.reference.dataset import SENSORS, Element
 
 # In standard deviations. A conflicting frame differs by 1e-9, which may change how a value is rounded.
 VALUE_TOLERANCE_SIGMAS = 0.02
+OUTAGE_SIGMA_PU = 0.15
 FLOW_TOLERANCE = 1e-4
 FLOW_TOLERANCE_W = 10
 SUFFIXES_BY_TERMINAL_COUNT = {1: ("",), 2: ("_from", "_to"), 3: ("_1", "_2", "_3")}
@@ -89,7 +90,10 @@ def recompute_estimate(
     return {element["id"]: element for elements in scenario.values() for element in elements}
 
 
-def compare_phases(estimate: Document, expected: dict[int, Element], findings: Findings) -> None:
+def compare_phases(
+    estimate: Document, expected: dict[int, Element], stepped_node_ids: set[int], findings: Findings
+) -> None:
+    """The offline estimate has no steps, and so lacks the error bars of an outage at `stepped_node_ids`."""
     values = get_phase_values(estimate)
     statuses = {
         (bus_id, phase): status
@@ -108,6 +112,7 @@ def compare_phases(estimate: Document, expected: dict[int, Element], findings: F
             if value.u_sigma_pu and key not in wrong_keys
             for name in names
             if (actual := getattr(value, name)) is not None
+            and not (name == "u_sigma_pu" and key[0] in stepped_node_ids and actual > OUTAGE_SIGMA_PU)
         ]
         margin, key = max(margins, default=(0, None))
         message = f"{prefix}: the bus and phase {key} differs from the offline estimate by {margin:.3g} sigma"

@@ -12,7 +12,7 @@ from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.flows import compare_flows_with_reference, compare_flows_with_voltages
 from gridse_check.promises.checks.inputs import FramesByStream, convert_inputs, get_origins
-from gridse_check.promises.checks.zones import BusValue, get_feeder_ids
+from gridse_check.promises.checks.zones import BusValue, get_feeder_ids, list_stepped_nodes
 from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.reference.calibration import Calibration
 from gridse_check.reference.dataset import SENSORS, Dataset, apply_snapshot
@@ -59,6 +59,7 @@ def build_error_model(
         weights=parse_weights(weights),
         calibration=calibration,
         origins=get_origins(inputs),
+        stepped_node_ids=list_stepped_nodes(estimate, inputs),
     )
 
 

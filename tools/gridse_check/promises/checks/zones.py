@@ -44,6 +44,13 @@ def get_phase_values(estimate: Document) -> dict[tuple[int, int], BusValue]:
     return {(bus_id, phase): BusValue(*values) for bus_id, phase, *values in zip(*columns, strict=True)}
 
 
+def list_stepped_nodes(estimate: Document, inputs: Document) -> set[int]:
+    """Returns the nodes of the feeders in which a reading has a step."""
+    zone_ids = set(inputs["steps"]["zone_id"]) if "steps" in inputs else set()
+    feeder_ids = {zone["feeder_id"] for zone in estimate["zones"] if zone["id"] in zone_ids}
+    return {node_id for node_id, feeder_id in get_feeder_ids(estimate).items() if feeder_id in feeder_ids}
+
+
 def get_feeder_ids(estimate: Document) -> dict[int, int]:
     """Returns them by bus ID."""
     buses, feeder_by_zone = estimate["buses"], {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
