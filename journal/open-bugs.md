@@ -17,6 +17,7 @@
 | K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |
+| K220 | The readings have [an origin per value](bugs/one-label-per-sensor.md). The estimator does not use it yet |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |
 | K320 | A gap of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |

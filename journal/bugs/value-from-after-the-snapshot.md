@@ -8,5 +8,8 @@
 
 **Test.** `OutstationTest.LatePollReplacesAnEndedHoldOnlyIfItRepeatsAnEarlierValue`, and `SeededValueTest` without faults.
 
+Afterwards, three campaigns of 240 s had no such value: seed 15 at 20 ms, and seeds 12 and 13 at 200 ms. Seed 13 had two IEC 104 values that had been replaced 0.65 and 0.69 s before their snapshot,
+outside a fault, where the campaign allows 0.6 s. The machine's load average was above 100 on 32 cores, and their cause is unknown.
+
 **Cost.** More snapshots lack the value. In 900 seeds of `SeededValueTest`, with round trips up to 600 ms, a switching every 16 s and a voltage that changes every 0.7 s,
 the share rose from 1.7 to 2.0% without faults, and from 4.2 to 6.4% with a fault every 18 s.

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from gridse_check.reference.dataset import write_dataset
-from small_networks import Feeder
+from small_networks import Feeder, find_element
 
 from .broker import connect_to_port, write_broker_config
 from .harness import TIMEOUT_S, wait_until
@@ -123,3 +123,19 @@ def test_pseudo_reactive_power_does_not_relabel_the_measured_active_power(teleme
     with run_periodically(PERIOD_MS, publish_power):
         reading = wait_until(find_active_power, "an estimate has the active power")
     assert reading["origin"] == "measured"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K220: the estimator uses the least trusted origin")
+def test_measured_active_power_beside_a_pseudo_value_raises_an_alarm(telemetry_site, broker):
+    site = telemetry_site
+    meter = site.meters[1]
+    find_element(site.dataset, site.breaker)["i_n"] = 20  # 693 kVA
+    site.start_gateways([f"meters/load#p,{meter},kW", f",{meter},kvar,,,100"])
+    site.cluster.exchange_json("PUT", "/v1/alarms/settings", json={"delay_ms": 0})
+
+    def publish_power(time_ms):
+        broker.publish_json("load", {"time_ms": time_ms, "p": 1500, "kvar": 100})
+
+    with run_periodically(PERIOD_MS, publish_power):
+        site.wait_for_power(meter, 1500, count=5)
+        assert site.cluster.exchange_json("GET", "/v1/alarms")["alarms"]
