@@ -20,7 +20,7 @@
 | K220 | The readings have [an origin per value](bugs/one-label-per-sensor.md). The estimator does not use it yet |
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |
-| K320 | A gap of the [element mapping](element-mapping.md). Dropped profiles and corrections also have no line in the status |
+| K320 | A gap of the [element mapping](element-mapping.md) |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
 
@@ -59,6 +59,8 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 
 ## Leads
 
+- Just after a store returns, the redundancy summary names its loss as a risk to data, because its peers have not yet compared with it. No fix was tried.
+- The console judges a four-wire delta to ground, because an estimate marks only ungrounded buses. `gridse export --bus` takes the ID in each snapshot's own model.
 - Per phase, with voltmeters only at the sources, the RMS error at 40,000 buses was 1.9e-3 pu on two seeds, where power-grid-model has 5.9e-4 and 8.8e-4.
 - A gzipped frame may be dropped if its client disconnects before the decompression ends.
 - With `--part`, a missing stream of any other region excuses a withheld bus beyond a tie between regions, so such hit rates can be too high.

@@ -21,6 +21,7 @@ using protocol::ClusterStatus;
 using CommitRecords = std::vector<protocol::CommitRecord>;
 
 constexpr std::chrono::days kExpiryWarningTime{90};
+constexpr std::chrono::days kUnidentifiedWarningDuration{1};
 constexpr std::chrono::seconds kStallDuration{10};
 constexpr int kJudgedSnapshotCount = 256;
 
@@ -273,10 +274,24 @@ std::set<std::string> list_dense_meshes(const ClusterStatus& status) {
   return errors;
 }
 
+std::optional<std::string> find_unidentified_warning(const Services& services, const ClusterStatus& status) {
+  if (!status.heads || !status.heads->topology) return std::nullopt;
+  const protocol::TopologyRecord& record = status.heads->topology->record;
+  const protocol::Duration age(services.reader.environment.get_wall_time_ms() - record.unidentified_time_ms());
+  if (record.unidentified_count() == 0 || age > kUnidentifiedWarningDuration) return std::nullopt;
+  return fmt::format(
+      "the activation of model {} has not identified {} elements, which have lost any load profile and correction; "
+      "upload their meter data again, and give later models external_ids",
+      record.model_version(), record.unidentified_count());
+}
+
 std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
   std::ranges::move(list_telemetry_warnings(status), std::back_inserter(warnings));
+  if (const std::optional<std::string> warning = find_unidentified_warning(services, status)) {
+    warnings.push_back(*warning);
+  }
   if (!has_publication_stopped(status)) {
     std::ranges::move(list_stalled_tasks(status), std::back_inserter(warnings));
   }

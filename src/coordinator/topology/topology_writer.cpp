@@ -32,6 +32,13 @@ void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record)
   record.clear_checkpoint_version();
 }
 
+void record_unidentified_elements(const TopologyRequest& activation, TopologyRecord& record) {
+  const bool has_loss = !activation.unidentified_ids().empty() &&
+                        (record.tolerances().has_calibration() || record.tolerances().has_load_profiles());
+  record.set_unidentified_count(has_loss ? activation.unidentified_ids_size() : 0);
+  record.set_unidentified_time_ms(has_loss ? record.recorded_time_ms() : 0);
+}
+
 // Returns nullptr while the layout is loading. An activation of the current network reuses no blob, so it replaces the
 // plans and layouts that every store has lost.
 std::shared_ptr<const NetworkLayout> find_reusable_layout(ClusterView& view, const TopologyRequest& activation,
@@ -339,6 +346,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
       return;
     }
     set_activated_model(*proposal_, records.front());
+    record_unidentified_elements(first, records.front());
     if (const std::shared_ptr<const TopologyPlanner> planner = loader_.find_planner(first.model());
         !translate_references(first, decode_mapping(make_step(first, head)), planner,
                               *records.front().mutable_tolerances()) ||

@@ -60,6 +60,19 @@ TEST_F(LoadProfileApiTest, FirstSnapshotOfAnHourHasItsPriors) {
   EXPECT_EQ(read_prior(hour_start_id), 2000);
 }
 
+TEST_F(LoadProfileApiTest, StatusWarnsOfAnUnidentifiedLoadUntilTheNextActivation) {
+  upload_rows("school,2027-01-14 13:00,1");
+  model_.sym_loads.back().node = ThreeFeederNetwork::get_node_id(1, 5);
+  model_.names[kProfiledLoadId] = "mill";
+  activate_model();
+  EXPECT_EQ(get_json("/v1/load-profiles").at("load_count"), 0);
+  EXPECT_THAT(get_json("/v1/status").at("warnings").dump(), testing::HasSubstr("has not identified 1 elements"));
+
+  model_.lines.front().r1 *= 2;
+  activate_model();
+  EXPECT_THAT(get_json("/v1/status").at("warnings").dump(), testing::Not(testing::HasSubstr("identified")));
+}
+
 TEST_F(LoadProfileApiTest, OfTwoConcurrentUploadsOneIsRefused) {
   const std::array uploads = {&start_upload("7,2027-01-14 13:00,1", 0), &start_upload("7,2027-01-13 13:00,3", 1)};
   ASSERT_TRUE(
