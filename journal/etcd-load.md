@@ -38,7 +38,7 @@ Busy loops shared the members' three cores. Each row is one run, on a machine wi
 | 5, a third to a half | Before | 6 | 178 | 1,000 | 8,164; 0 |
 | | **Throttled** | 3 | 183 | 217 | 8,497; 241 |
 
-The old clients' handshakes saturated the one core of that program, which limited their load and delayed their timeouts. So this shows the elections and the late commits, but not the permanent collapse. Only many machines can confirm that it is gone.
+The old clients' handshakes saturated the one core of that program, which limited their load and delayed their timeouts. So this shows the elections and the late commits, but not the permanent collapse.
 
 **Wrong guess.** Doubling the interval for each slow response winds up: one burst counts several times, and clients then timed out although etcd had capacity.
 
@@ -51,3 +51,16 @@ The old clients' handshakes saturated the one core of that program, which limite
 ## On many machines
 
 **The question,** which one machine cannot answer: does the cluster of 4 million buses, whose etcd collapsed in three of four runs, now last ten minutes under faults, and does it recover under load from an overload of etcd that is provoked? That needs the same 450 machines.
+
+**The answer,** from one run of `5a2f5fb3` with 340 snapshots, eight switching events in each, and one machine killed or paused every 10 s from the first minute on, 61 in all. After ten minutes I also paused all five members for 3 s, and then ran three busy loops on each one's core for 12 s.
+
+| | Before (`38069c81`) | Now |
+|---|---|---|
+| Hits in the first 150 snapshots; the goal is 148 | 138 | 147 |
+| Hits in the first 300 | 265, ending in the collapse | 296 |
+| The provoked overload | Not tried | Two skipped and one late, during and directly after the pause. The next 35 were hits |
+| Median wait, ms | 1,055 | 918 |
+| Largest error, pu | 1.02 | 0.059 |
+
+The other misses were the second snapshot, which took 3.1 s, and skips of the 137th, 138th and 290th, whose causes I did not trace. The old code was not run again, and the machines were others, so the median is no measured gain.
+All six observers of areas passed, and so did the two solving ones, with 131 estimates and [the corrected check of the sigmas](bugs/observer-trusts-area-weights.md). The later changes of the etcd client and of the shedding have not run at this size.

@@ -68,6 +68,8 @@ The run with held meters skipped seven snapshots, had six late ones and once wit
 The relative sigma of 1 to 2,369 buses differed from the reference's by 0.6 to 39, where the limit is 0.1 or 0.02. All but one of the ten printed differences are positive. A small cluster later showed the same, and there [the checker was wrong](bugs/observer-trusts-area-weights.md).
 No older commit was compared, and the records are gone. The observers of the run with held meters had no verdict yet when the machines were stopped.
 
+With [throttled clients of etcd](etcd-load.md#on-many-machines), a fifth run had 333 hits of 340.
+
 The second run, at 6.2 times the limit:
 
 | Phase | Nodes | Half | 90% | Last | Time of the first 90% | The last node's excess, ms |

@@ -32,7 +32,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | History | assumptions-5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | Of J23, a renumbering without labels that looks like an edit |
 | Telemetry | J14, J15, J31; a paused gateway's old point map, and unknown states that no coordinator hears of. inputs-18, inputs-K23, the set-back form of inputs-K24, W15, W17, W18, W20 and J21 are [undecidable](telemetry-conditions.md); that page also has K260, K300, K580 and K581 |
-| Outages | The fix of [etcd's collapse](bugs/etcd-collapses-at-four-million.md) is not confirmed on many machines; review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
+| Outages | review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
 | Planning | workflow-13, reported-13 and 17. An import's comparison still solves its own translation. |
 
 ## Costs that need another look

@@ -23,4 +23,4 @@ No test covers the worker's choice. No independent tester has seen the last two 
 The members' intervals now differ. No test covers that.
 
 **The cause behind the triggers.** Once the members were saturated, each had over 700 client connections, and its supervisor stopped it after 7 s without service. The clients' load grew with etcd's latency.
-[It now falls](../etcd-load.md), and reaches only a minority of the members. `EtcdThrottlingTest` and `OverloadIsolationTest.LostResponseToACommitCausesNoTransactionOfAnAreaNode` test that. It has not run on many machines.
+[It now falls](../etcd-load.md), and reaches only a minority of the members. `EtcdThrottlingTest` and `OverloadIsolationTest.LostResponseToACommitCausesNoTransactionOfAnAreaNode` test that. [One run on 450 machines](../etcd-load.md#on-many-machines) had no collapse, and recovered from a provoked overload.
