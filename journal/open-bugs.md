@@ -14,7 +14,7 @@
 |---|---|
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Steps](events-without-evidence.md) now cover three quarters of the outages. The rest, taps and joints change no reading beyond its noise |
 | K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 135 |
-| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers |
+| K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers. On overloaded cores one of its alarms still cleared once, without a test; stale zones are the guess |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |
 | K220 | The readings have [an origin per value](bugs/one-label-per-sensor.md). The estimator does not use it yet |

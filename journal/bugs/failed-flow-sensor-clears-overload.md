@@ -31,4 +31,7 @@ Load that moves at once to an unmetered feeder of the same transformer, as in an
 **Tests.** `test_head_sensor_that_fails_to_zero_does_not_clear_an_overload` and `test_overload_clears_when_the_transformer_confirms_the_head_sensor`.
 
 **The alarm that cleared in one run of ten.** With four clusters on three cores, one of the 12 SimBench alarms cleared in 3 of 28 runs, and later in 1 of 27. In that run every snapshot was published and fresh, and the alarm cleared in the second one after the fault.
-A held alarm is examined again within a budget of four per snapshot, in an order that depends on the snapshot's time, and one examination without a doubt clears it. So the time probably chose a snapshot whose noise passed a marginal test; which test was not traced. The balance of the busbar does not depend on such a margin.
+A held alarm is examined again within a budget of four per snapshot, in an order that depends on the snapshot's time, and one examination without a doubt clears it. So the time probably chose a snapshot whose noise passed a marginal test; which test was not traced.
+
+**Open.** With the balance of the busbar, no substation lost all of its alarms in 5 further runs. But in one of them, on overloaded cores, the same substation's alarm of the second line cleared late in the fault.
+That record is gone. A guess is a stale zone in the scope, whose absent readings turn both comparisons off. A recovery that rests on a fallen sensor should then wait.
