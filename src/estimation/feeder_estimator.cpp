@@ -122,8 +122,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);
   }
-  if (!problem.settings.is_plain && !model.is_per_phase())
-    add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
+  if (!problem.settings.is_plain) add_metered_head_power({&model, pass.zone_indices, pass.zones}, problem);
   std::vector<TieSide> tie_sides;
   if (std::optional<HypothesisTable> table = build_table(model, pass)) {
     const Selection selection = table->explain_readings();
@@ -303,7 +302,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
       settings.is_plain ? Alternatives()
                         : find_alternatives(*model_, solutions, !correction.loaded_open_branch_ids.empty());
   const Mixture mixture = mix_hypotheses(*model_, pass, solutions, correction);
-  if (!settings.is_plain && !model_->is_per_phase()) {
+  if (!settings.is_plain) {
     limit_current_sigmas(model_->tree, alternatives, settings.tolerances[grid::Tolerance::kSensorFault], solutions);
     limit_overload_sigmas({model_.get(), pass.zone_indices, pass.zones}, alternatives, solutions);
   }

@@ -10,6 +10,7 @@ import pytest
 from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
+from phase_cases import PhaseCase, convert_to_phases
 from small_networks import Feeder, find_element
 
 RATING = 4e5
@@ -55,6 +56,44 @@ def assert_overload_is_significant(case, feeder, true_loading):
 @pytest.mark.parametrize("true_loading", [1.1, 1.4, 1.9, 2.6])
 def test_overload_that_one_meter_shows_is_significant(case, component, true_loading):
     assert_overload_is_significant(case, CustomerFeeder(component), true_loading)
+
+
+@pytest.mark.parametrize("has_symmetric_sensors", [False, True])
+@pytest.mark.parametrize(
+    ("specified_loading", "transformer_count", "true_loading"), [(1, 1, 1.1), (3, 1, 1.3), (0.5, 1, 2.9), (0.5, 2, 1.6)]
+)
+def test_overload_that_one_meter_shows_is_significant_per_phase(
+    run_gridse, case, has_symmetric_sensors, specified_loading, transformer_count, true_loading
+):
+    feeder = CustomerFeeder(specified_loading=specified_loading, transformer_count=transformer_count)
+    network = convert_to_phases(feeder.simulate_loading(true_loading), has_symmetric_sensors)
+    network["gridse"]["tolerances"] = {"sensor_fault": 0.01}
+    phase_case = PhaseCase(run_gridse, case.directory)
+
+    transformer = phase_case.estimate_network(network, phase_case.solve_power_flow(network)).elements[
+        feeder.transformer
+    ]
+
+    assert transformer["loading"] - SIGNIFICANCE_SIGMAS * transformer["loading_sigma"] > 1
+    assert transformer["loading_sigma"] > 0.0099
+
+
+@pytest.mark.parametrize("has_second_load", [False, True])
+def test_overload_of_a_line_above_a_delta_winding_is_significant_unless_it_rests_on_a_prior(
+    run_gridse, case, has_second_load
+):
+    feeder = CustomerFeeder(specified_loading=0.3)
+    feeder.elements[feeder.lines[-1]]["i_n"] = 12
+    if has_second_load:
+        feeder.add_load(feeder.secondary, 0.5 * RATING)
+    network = convert_to_phases(feeder.simulate_loading(1.3))
+    network["gridse"]["tolerances"] = {"sensor_fault": 0.01}
+    phase_case = PhaseCase(run_gridse, case.directory)
+
+    line = phase_case.estimate_network(network, phase_case.solve_power_flow(network)).elements[feeder.lines[-1]]
+
+    is_significant = line["loading"] is not None and line["loading"] - SIGNIFICANCE_SIGMAS * line["loading_sigma"] > 1
+    assert is_significant != has_second_load
 
 
 def test_loading_that_one_meter_shows_is_significantly_above_a_lowered_limit(case):

@@ -36,6 +36,15 @@ bool shows_high_power(const RowSource& source, const Row& row, const Verdict& ve
   return verdict.is_used && can_show_overload(source, row) && is_high_reading(row);
 }
 
+// Whether a balance includes a current of another phase's tree, as that of a load or a coil between two phases.
+bool has_coupled_current(const Circuit& circuit, const RowSource& source) {
+  const auto couplings = std::span(circuit.terms).subspan(source.first_term + source.term_count, source.coupling_count);
+  return std::ranges::any_of(couplings, [&](const Term& term) {
+    const VariableKind kind = circuit.variables[term.variable].kind;
+    return kind == VariableKind::kBranchCurrent || kind == VariableKind::kTerminalCurrent;
+  });
+}
+
 void add_injections(const FeederTree& tree, const Alternatives& alternatives, const ZoneSolution& zone,
                     double fault_rate, const std::vector<bool>& is_needed, std::span<InjectionSum> sums) {
   for (const Index index : zone.circuit->get_row_indices(RowKind::kInjection)) {
@@ -62,6 +71,7 @@ void add_injections(const FeederTree& tree, const Alternatives& alternatives, co
       power.variance = variance < row.total_variance ? row.total_variance : variance;
     }
     sums[vertex].has_balance = true;
+    sums[vertex].has_unknown_injection |= has_coupled_current(*zone.circuit, source);
     sums[vertex].has_unknown_injection |= row.load_factor != kNoIndex && row.has_soft_prior;
     sums[vertex].add_scaled(power, scale);
   }

@@ -186,7 +186,7 @@ std::vector<Overload> find_overloads(const FeederTree& tree, std::span<ZoneSolut
     ZoneSolution& zone = solutions[child];
     for (const Index row : zone.circuit->get_row_indices(RowKind::kDrop)) {
       const RowSource& source = zone.circuit->rows[row];
-      if (source.branch == kNoIndex) continue;
+      if (source.branch == kNoIndex || source.is_neutral) continue;
       VariableSolution& current = zone.variables[zone.circuit->branch_variables[source.branch]];
       if (compute_squared_magnitude(current.value) < square(kHighLoading * source.capacity)) continue;
       const grid::PlanBranch& branch = zone.plan->branches[source.branch];
@@ -284,7 +284,8 @@ void limit_overload_sigmas(const SweptZones& zones, const Alternatives& alternat
     }
     // The second solution is skipped unless the fault variances, with a margin for losses, are what hides the overload.
     const Index vertex = tree.branch_vertices[zones.indices[overload.child]][overload.branch];
-    const bool is_radial = vertex != kNoIndex && !tree.vertices[vertex].is_in_loop;
+    // Per phase, a load between two phases is in the tree of only one of them.
+    const bool is_radial = vertex != kNoIndex && !tree.vertices[vertex].is_in_loop && !zones.model->is_per_phase();
     const double fault_variance = is_radial ? fault_variances[vertex] : std::ranges::max(fault_variances);
     if (square(overload.current->magnitude_sigma) - (2 * fault_variance) >
         square(overload.excess_current / kVisibleSigmaCount))
