@@ -5,7 +5,7 @@ All readings here are simulated.
 ## The problem
 
 On clean input with voltmeters only at the sources, `benchmarks/peer.py` gave an RMS error of 1.9e-3 pu at 2,000 buses, against power-grid-model's (PGM) 4.7e-4. Per phase it gave 1.8e-3 against 7.4e-4.
-Both figures are of seed 7301. **The solver has no bias. The balanced gap is mostly that seed, and the rest is a flaw of the transformer's error model, which remains as K115. The gap per phase is the price of a prior.**
+Both figures are of seed 7301. **The solver has no bias. The balanced gap is mostly that seed, and the rest is a flaw of the transformer's error model, which remains as K115. The gap per phase was an error of the linearization, and is fixed.**
 
 ## Method
 
@@ -59,4 +59,34 @@ The first guess was the lone voltmeter's wider variance. It moves no value: decl
 | Default | 1.22e-3, at most 1.69 times PGM's | 1.07e-3 |
 
 All of the excess is in the differences between the phases. PGM takes a symmetric voltmeter as three equal readings, and the benchmark's network is exactly balanced.
-gridse takes it as the positive sequence, and gives the source an unbalance of 0 ± 0.01 pu, which only the noisy losses then measure. PGM's assumption would hide a real unbalance, so the prior stays.
+gridse takes it as the positive sequence, and gives the source an unbalance of 0 ± 0.01 pu.
+
+**The wrong guess** was that the noisy losses measure that unbalance, so that the excess is the price of the prior. But symmetric readings of a symmetric network have a symmetric optimum, and `--converge` had no unbalance at all.
+Three steps of the one pass treated the first phase differently, and in a direction that only a prior determines, that was enough:
+
+| Step | Its asymmetry | Now |
+|---|---|---|
+| Frame | A factor without a voltage reading took its level from the first phase. The map's error then made the flows depend on the differences between the phases | The mean of the node's conductors |
+| Priors | The sweeps held the root's first phase more firmly than the others, so the damping at the boundaries turned a common step into an unbalance | Equal priors |
+| Start | The residual of a symmetric flow sensor went to its first wire alone. Linearization points were up to 0.08 pu unbalanced, and 39 zones of a flawless network suspect | To each wire |
+
+RMS errors in 1e-4 pu, for eight seeds of 2,000 buses, three of 8,000 and one of 40,000:
+
+| | 2,000 | 8,000 | 40,000 |
+|---|---|---|---|
+| PGM | 9.9 | 9.7 | 7.4 |
+| Before | 11.7 | 14.3 | 24.0 |
+| Frame | 10.2 | 12.2 | 22.3 |
+| Priors | 11.7 | 14.7 | 25.0 |
+| Start | 11.8 | 14.5 | 23.9 |
+| Frame and priors | 10.2 | 10.9 | 12.4 |
+| Frame and start | 10.2 | 11.8 | 19.1 |
+| **All three** | 10.2 | 10.4 | 7.9 |
+
+Single seeds are up to 1.17 times PGM's, in the mean of the phases, where K115 acts. With the preset's own delta windings, which PGM does not solve, the phases of two seeds still differ by 1e-3 and 5e-3 pu RMS, against 4e-3 and 7e-3 before.
+Only stray currents determine those voltages to ground. That was not examined.
+
+**Rooftop solar.** With 3 kW on one phase at 30% of the low-voltage loads, per-phase sensors, and voltmeters only at the source, the error was 0.79 to 0.86 times PGM's already before this fix, on ten networks of 800 and 4,000 buses.
+So a reported ratio of 1.8 with such generators was not reproduced.
+
+**Test.** `test_symmetric_readings_of_a_balanced_network_show_no_unbalance`.

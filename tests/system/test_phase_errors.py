@@ -8,7 +8,7 @@ import pytest
 
 import opendss_circuits
 from imported_models import BASES, FEEDER, import_model, write_circuit
-from phase_cases import PhaseCase, add_noise, index_elements, read_document, set_exact_readings
+from phase_cases import PhaseCase, add_noise, convert_to_phases, index_elements, read_document, set_exact_readings
 
 SMALL_SCALE = "--scale=0.015"
 
@@ -87,6 +87,29 @@ def test_error_is_close_to_that_of_centralized_least_squares(phase_case):
     generate_preset(phase_case, "--scale=0.1", "--snapshots=3", "--snapshot-step=200")
     centralized = phase_case.estimate_generated("--converge", "--keep-bad-data")
     assert compute_rms_error(phase_case.estimate_generated()) < 1.1 * compute_rms_error(centralized)
+
+
+@pytest.mark.parametrize(("scale", "seed"), [(0.05, 3), (0.2, 3)])
+def test_symmetric_readings_of_a_balanced_network_show_no_unbalance(phase_case, case, scale, seed):
+    """With voltmeters only at the sources, little more than the prior of their unbalance relates the phases."""
+    case.generate_files(f"--scale={scale}", f"--seed={seed}", "--snapshots=1")
+    (snapshot,) = case.iterate_generated_snapshots()
+    dataset = {component: rows for component, rows in snapshot.dataset.items() if "current_sensor" not in component}
+    dataset["sym_voltage_sensor"] = [
+        {key: value for key, value in sensor.items() if key != "u_angle_measured"}
+        for sensor in dataset["sym_voltage_sensor"]
+        if sensor["measured_object"] in {source["node"] for source in dataset["source"]}
+    ]
+    for shunt in dataset.get("shunt", []):
+        shunt |= {"g0": shunt["g1"], "b0": shunt["b1"]}
+    for transformer in dataset["transformer"]:
+        transformer |= {"winding_from": 1, "winding_to": 1, "clock": 0}
+    network = convert_to_phases(dataset, has_symmetric_sensors=True)
+
+    estimate = phase_case.estimate_network(network, phase_case.solve_power_flow(network))
+
+    assert np.sqrt(np.mean(np.var(estimate.magnitudes, axis=1))) < 1.5e-4
+    assert not estimate.is_suspect.any()
 
 
 @pytest.mark.parametrize("seed", [11, 12])

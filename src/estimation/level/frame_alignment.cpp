@@ -1,5 +1,6 @@
 #include "estimation/level/frame_alignment.h"
 
+#include <boost/container/flat_map.hpp>
 #include <numeric>
 
 #include "estimation/linear/block_matrix.h"
@@ -49,8 +50,48 @@ Index find_phase_anchor(const BorderFactor& factor, const Variable& variable) {
   return kNoIndex;
 }
 
+namespace {
+
+// Returns the positions of the columns that give k for the fragment of `anchor`.
+boost::container::small_vector<Index, 3> list_level_columns(const BorderFactor& factor, Index anchor) {
+  boost::container::small_vector<Index, 3> positions{anchor};
+  const Variable& first = factor.variables[anchor];
+  for (Index position = anchor + 1; first.conductor > 0 && position < factor.column_count; ++position) {
+    const Variable& other = factor.variables[position];
+    if (other.id == first.id && other.kind == first.kind && other.fragment == first.fragment)
+      positions.push_back(position);
+  }
+  return positions;
+}
+
+}  // namespace
+
+double compute_level_step(const BorderFactor& factor, Index anchor, std::span<const double> steps) {
+  const auto positions = list_level_columns(factor, anchor);
+  double sum = 0;
+  for (const Index position : positions) sum += (get_step(steps, position) / factor.values[position]).real();
+  return sum / static_cast<double>(positions.size());
+}
+
+Complex FrameAlignment::add_level_terms(const Child& child, std::span<const Complex> values, Index anchor) {
+  const auto positions = list_level_columns(*factor_, anchor);
+  if (positions.size() == 1 || factor_->fragments[factor_->variables[anchor].fragment].has_level)
+    return values[child.variables[anchor]];
+  Complex mean;
+  for (const Index position : positions) {
+    const Complex weight = factor_->values[anchor] / factor_->values[position] / static_cast<double>(positions.size());
+    mean += weight * values[child.variables[position]];
+    level_terms_.push_back(
+        {Matrix2::create_product(to_vector(position == anchor ? weight - 1.0 : weight)), anchor, position});
+  }
+  return mean;
+}
+
 FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> values) : factor_(child.factor) {
   const auto anchors = find_anchors(std::span(factor_->variables).first(factor_->column_count), factor_->fragments);
+  boost::container::small_vector<Complex, 4> anchor_values;
+  for (const Index anchor : anchors)
+    anchor_values.push_back(anchor == kNoIndex ? 0 : add_level_terms(child, values, anchor));
   columns_.reserve(factor_->column_count);
   for (std::size_t position = 0; position < factor_->column_count; ++position) {
     const Complex value = values[child.variables[position]];
@@ -60,7 +101,7 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
       columns_.push_back({.offset = to_vector(value - origin)});
       continue;
     }
-    const Complex anchor_value = values[child.variables[anchor]];
+    const Complex anchor_value = anchor_values[factor_->variables[position].fragment];
     const Complex inverse = 1.0 / std::conj(factor_->values[anchor]);
     const Complex scale = std::conj(anchor_value) * inverse;
     if (factor_->fragments[factor_->variables[position].fragment].has_level) {
@@ -95,9 +136,9 @@ FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> valu
         std::conj(to_complex(row.fallback) / factor_->values[terms[0].variable]) / terms.back().coefficient;
     const double ratio = column.squared_scale;
     column.offset -= to_vector(loss_current) * (square(ratio - 1) / ratio);
-    column.by_anchor +=
-        Matrix2::create_outer_product(to_vector(loss_current) * (2 * ((1 / ratio) - ratio)),
-                                      to_vector(1.0 / std::conj(values[child.variables[column.anchor]])));
+    column.by_anchor += Matrix2::create_outer_product(
+        to_vector(loss_current) * (2 * ((1 / ratio) - ratio)),
+        to_vector(1.0 / std::conj(anchor_values[factor_->variables[column.anchor].fragment])));
   }
   if (!factor_->variables.empty() && factor_->variables[0].conductor > 0) align_phases();
 }
@@ -126,11 +167,28 @@ void FrameAlignment::align_phases() {
   for (Column& column : columns_) column.offset = Vector2{};
 }
 
-void FrameAlignment::transform_directions(const Columns& columns, MatrixView<double> directions) {
+void FrameAlignment::transform_directions(const Columns& columns, std::span<const LevelTerm> level_terms,
+                                          MatrixView<double> directions) {
+  // The two rows of the anchor of each group of `level_terms`, with those terms.
+  boost::container::small_flat_map<Index, std::vector<double>, 2> anchor_rows;
+  for (const auto& [by_value, anchor, position] : level_terms) {
+    const std::size_t length = directions.column_count;
+    const double* const own = directions[kUnknownsPerVariable * anchor];
+    std::vector<double>& rows =
+        anchor_rows.try_emplace(anchor, own, own + (kUnknownsPerVariable * length)).first->second;
+    const double* const source = directions[kUnknownsPerVariable * position];
+    for (std::size_t index = 0; index < length; ++index) {
+      const Vector2 step = by_value * Vector2{source[index], source[length + index]};
+      rows[index] += step[0];
+      rows[length + index] += step[1];
+    }
+  }
   const auto transform_column = [&](std::size_t position) {
     const Column& column = columns[position];
     double* const own = directions[kUnknownsPerVariable * position];
-    const double* const anchor = directions[kUnknownsPerVariable * column.anchor];
+    const auto rows = anchor_rows.find(column.anchor);
+    const double* const anchor =
+        rows == anchor_rows.end() ? directions[kUnknownsPerVariable * column.anchor] : rows->second.data();
     const Matrix2 by_value = column.by_value;
     const Matrix2 by_anchor = column.by_anchor;
     const std::size_t length = directions.column_count;
@@ -164,7 +222,7 @@ std::vector<double> FrameAlignment::compute_rotation_term(std::span<const double
     const Complex rest = get_step(steps, position) - (common_step * column.value);
     add_vector(to_vector(Complex(0, -common_step.imag()) * rest), &term[kUnknownsPerVariable * position]);
   }
-  transform_directions(columns_, {term.data(), term.size(), 1});
+  transform_directions(columns_, level_terms_, {term.data(), term.size(), 1});
   return term;
 }
 
@@ -172,9 +230,11 @@ void FrameAlignment::transform_solution(LinearSolution& solution) const {
   const std::vector<double> rotation_term = compute_rotation_term(solution.steps);
   const std::size_t size = solution.steps.size();
   for (const Columns* const columns : {&columns_, &phase_columns_}) {
-    run_vectorized<4>(
-        [&]<std::size_t>() { transform_directions(*columns, {solution.covariance_root.data(), size, size}); });
-    transform_directions(*columns, {solution.steps.data(), size, 1});
+    const auto level_terms = columns == &columns_ ? std::span(level_terms_) : std::span<const LevelTerm>();
+    run_vectorized<4>([&]<std::size_t>() {
+      transform_directions(*columns, level_terms, {solution.covariance_root.data(), size, size});
+    });
+    transform_directions(*columns, level_terms, {solution.steps.data(), size, 1});
     for (std::size_t column = 0; column < columns->size(); ++column) {
       solution.steps[kUnknownsPerVariable * column] += (*columns)[column].offset[0];
       solution.steps[(kUnknownsPerVariable * column) + 1] += (*columns)[column].offset[1];
@@ -185,14 +245,15 @@ void FrameAlignment::transform_solution(LinearSolution& solution) const {
 }
 
 void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
-  if (phase_columns_.empty()) return multiply_rows(columns_, factor_->get_matrix(), rows);
+  if (phase_columns_.empty()) return multiply_rows(columns_, level_terms_, factor_->get_matrix(), rows);
   std::vector<double> entries(rows.get_entries().size());
-  multiply_rows(phase_columns_, factor_->get_matrix(), {entries.data(), rows.row_count, rows.column_count});
-  multiply_rows(columns_, {entries.data(), rows.row_count, rows.column_count}, rows);
+  multiply_rows(phase_columns_, {}, factor_->get_matrix(), {entries.data(), rows.row_count, rows.column_count});
+  multiply_rows(columns_, level_terms_, {entries.data(), rows.row_count, rows.column_count}, rows);
 }
 
 // The transpose of transform_directions.
-void FrameAlignment::multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows) {
+void FrameAlignment::multiply_rows(const Columns& columns, std::span<const LevelTerm> level_terms,
+                                   MatrixView<const double> source, MatrixView<double> rows) {
   const std::size_t right_side = source.column_count - 1;
   const auto multiply_row = [](const double* entries, const Matrix2& matrix) {
     return (matrix.get_row(0) * entries[0]) + (matrix.get_row(1) * entries[1]);
@@ -209,8 +270,12 @@ void FrameAlignment::multiply_rows(const Columns& columns, MatrixView<const doub
       add_vector(multiply_row(entries, column.by_value), rows[row] + (kUnknownsPerVariable * position));
       if (column.anchor == kNoIndex) continue;
       anchor_sums += multiply_row(entries, column.by_anchor);
-      if (position + 1 == columns.size() || columns[position + 1].anchor != column.anchor)
-        add_vector(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
+      if (position + 1 < columns.size() && columns[position + 1].anchor == column.anchor) continue;
+      for (const LevelTerm& term : level_terms) {
+        if (term.anchor == column.anchor)
+          add_vector(term.by_value.transpose() * anchor_sums, rows[row] + (kUnknownsPerVariable * term.position));
+      }
+      add_vector(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
     }
     rows[row][right_side] = source[row][right_side] - sum_entries(offset_sums);
   };

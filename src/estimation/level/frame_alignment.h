@@ -8,6 +8,9 @@
 //   with a voltage magnitude    step = conj(k) u / |k| - u0
 //   with neither                step = conj(k) u - u0 (1 + w) / 2
 //
+// Per phase, the last step takes the mean k of the conductors of that voltage's node. With one of them, the error of
+// the map would differ between the phases, and the noise of the powers would seem to measure an unbalance.
+//
 // A power h has h(u) = w h(u / k), and its Jacobian J has J u0 = 2 h(u0). So the last step linearizes h at u / k, whose
 // voltages stay near u0 for any k. An equation that is linear in u stays exact.
 //
@@ -37,6 +40,9 @@ boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> 
 // or kNoIndex.
 Index find_phase_anchor(const BorderFactor& factor, const Variable& variable);
 
+// Returns (w - 1) / 2 from the factor's `steps`, for the fragment of `anchor`, which must have no voltage magnitude.
+double compute_level_step(const BorderFactor& factor, Index anchor, std::span<const double> steps);
+
 class FrameAlignment {
  public:
   FrameAlignment(const Child& child, std::span<const Complex> values);
@@ -60,14 +66,26 @@ class FrameAlignment {
   // The default allocator of a small_vector ignores the alignment of Matrix2.
   using Columns = boost::container::small_vector<Column, 16, std::allocator<Column>>;
 
+  // The anchor's step, as `by_anchor` takes it, also has `by_value` times the step of the column at `position`.
+  struct LevelTerm {
+    Matrix2 by_value;
+    Index anchor = 0;
+    Index position = 0;
+  };
+
+  // Returns k times the anchor's linearization point.
+  Complex add_level_terms(const Child& child, std::span<const Complex> values, Index anchor);
   void align_phases();
   [[nodiscard]] std::vector<double> compute_rotation_term(std::span<const double> steps) const;
-  static void transform_directions(const Columns& columns, MatrixView<double> directions);
-  static void multiply_rows(const Columns& columns, MatrixView<const double> source, MatrixView<double> rows);
+  static void transform_directions(const Columns& columns, std::span<const LevelTerm> level_terms,
+                                   MatrixView<double> directions);
+  static void multiply_rows(const Columns& columns, std::span<const LevelTerm> level_terms,
+                            MatrixView<const double> source, MatrixView<double> rows);
 
   const BorderFactor* factor_;
   Columns columns_;
-  Columns phase_columns_;  // the second map, which then has the offsets; empty in a balanced factor
+  std::vector<LevelTerm> level_terms_;  // of `columns_`; empty in a balanced factor
+  Columns phase_columns_;               // the second map, which then has the offsets; empty in a balanced factor
 };
 
 inline Complex get_step(std::span<const double> steps, std::size_t variable) {

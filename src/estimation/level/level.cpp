@@ -386,7 +386,8 @@ void mark_contradicted_children(const Problem& problem, std::span<VariableSoluti
 // Inverts the second map of level/frame_alignment.h: takes each phase's rotation out of the steps, and returns it by
 // variable. The result is empty for a balanced level.
 std::vector<Complex> extract_phase_rotors(const Problem& problem, const BorderFactor& factor,
-                                          const LinearSolution& columns, Posterior& posterior) {
+                                          const LinearSolution& columns,
+                                          std::span<const std::pair<double, Complex>> scales, Posterior& posterior) {
   if (factor.column_count == 0 || factor.variables[0].conductor == 0) return {};
   boost::container::small_flat_map<std::pair<Index, std::uint8_t>, std::pair<double, Complex>, 4> rotations;
   std::vector<Complex> rotors;
@@ -396,7 +397,7 @@ std::vector<Complex> extract_phase_rotors(const Problem& problem, const BorderFa
     auto& [angle, rotor] = entry->second;
     if (const Index anchor = is_new ? find_phase_anchor(factor, variable) : kNoIndex; anchor != kNoIndex) {
       angle = (get_step(columns.steps, anchor) / factor.values[anchor]).imag();
-      rotor = create_rotor(angle);
+      rotor = create_rotor(angle / scales[variable.fragment].first);
     }
     posterior.steps[rotors.size()] -= to_vector(Complex(0, angle) * problem.values[rotors.size()]);
     rotors.push_back(rotor);
@@ -490,10 +491,14 @@ LevelSolution Level::solve(const Correction& correction) const {
     auto& [origin_scale, scale] = scales.emplace_back(1, 1);
     if (anchor == kNoIndex) continue;
     const Complex step = get_step(correction.columns.steps, anchor);
-    if (!has_level) origin_scale += (step / factor_.values[anchor]).real();
-    scale = correction.variables[anchor].value / ((origin_scale * factor_.values[anchor]) + step);
+    if (!has_level) origin_scale += compute_level_step(factor_, anchor, correction.columns.steps);
+    // The step of a phase has its rotation in polar form.
+    const double angle = factor_.variables[anchor].phase > 0 ? (step / factor_.values[anchor]).imag() : 0;
+    scale = correction.variables[anchor].value / ((Complex(origin_scale, -angle) * factor_.values[anchor]) + step) *
+            create_rotor(-angle / origin_scale);
   }
-  const std::vector<Complex> rotors = extract_phase_rotors(problem_, factor_, correction.columns, posterior);
+  const std::vector<Complex> rotors =
+      extract_phase_rotors(problem_, factor_, correction.columns, {scales.data(), scales.size()}, posterior);
   std::vector<Fragment> fragments = problem_.fragments;
   for (std::size_t position = 0; const Variable& variable : factor_.variables)
     fragments[variable.fragment] = correction.variables[position++].fragment;

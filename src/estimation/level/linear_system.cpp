@@ -12,7 +12,7 @@ namespace {
 // Of a root's angle, in rad. Without a phasor it only selects the frame.
 constexpr double kFreeAngleSigma = 3;
 constexpr double kFixedAngleSigma = 1e-6;
-// Of the step of the angle of a root's other phases.
+// Of the step of the angle of each of Partition::root_conductors.
 constexpr double kPhaseAngleSigma = 0.005;
 
 void append_prior_row(Vector2 coefficients, double right_side, MatrixList<double>& blocks) {
@@ -31,16 +31,17 @@ void append_priors(const Problem& problem, const Partition& partition, MatrixLis
       append_prior_row(Vector2{0, 1} / sigma, 0, blocks);
     }
     const Index fragment = problem.variables[variable].fragment;
-    // Magnitudes hardly show the angles between the phases, so their noise would move them far from the start.
-    if (!problem.is_root && !problem.fragments[fragment].has_phasor &&
-        std::ranges::binary_search(partition.root_conductors, variable))
-      append_prior_row(to_vector(normalize(problem.values[variable]) * Complex(0, 1)) / kPhaseAngleSigma, 0, blocks);
-    if (partition.roots.empty() || partition.roots[fragment] != variable) continue;
+    // The priors of the boundaries resist a step, and would turn it into an unbalance if one phase were held more
+    // firmly.
+    const bool is_root_conductor = !problem.is_root && std::ranges::binary_search(partition.root_conductors, variable);
+    if (!is_root_conductor && (partition.roots.empty() || partition.roots[fragment] != variable)) continue;
     const Complex unit = normalize(problem.values[variable]);
     append_prior_row(to_vector(unit) / problem.level_sigmas[fragment], 0, blocks);
+    // Magnitudes hardly show the angles between the phases, so their noise would move them far from the start.
+    const double angle_sigma = is_root_conductor ? kPhaseAngleSigma : kFixedAngleSigma;
     append_prior_row(
-        to_vector(unit * Complex(0, 1)) / (problem.fragments[fragment].has_phasor ? kFreeAngleSigma : kFixedAngleSigma),
-        0, blocks);
+        to_vector(unit * Complex(0, 1)) / (problem.fragments[fragment].has_phasor ? kFreeAngleSigma : angle_sigma), 0,
+        blocks);
   }
 }
 

@@ -145,6 +145,13 @@ class PartitionBuilder {
     partition_.boundary_conductors.assign(voltages.begin(), voltages.end());
   }
 
+  void add_reference_conductors(const Variable& reference) {
+    for (Index index = 0; index < problem_.variables.size(); ++index) {
+      const Variable& variable = problem_.variables[index];
+      if (variable.id == reference.id && variable.kind == reference.kind) partition_.root_conductors.push_back(index);
+    }
+  }
+
   // A fragment without an angle reference has its root at the boundary node with the most phases.
   void select_root_conductors() {
     std::map<std::pair<Index, Id>, std::vector<Index>> nodes;  // by fragment and ID
@@ -155,8 +162,13 @@ class PartitionBuilder {
       if (voltages.size() > selected[key.first].size()) selected[key.first] = voltages;
     }
     for (Index fragment = 0; fragment < selected.size(); ++fragment) {
-      if (selected[fragment].empty() || partition_.roots[fragment] != kNoIndex) continue;
-      partition_.roots[fragment] = selected[fragment].front();
+      if (selected[fragment].empty()) continue;
+      Index& root = partition_.roots[fragment];
+      if (root != kNoIndex) {
+        add_reference_conductors(problem_.variables[root]);
+        continue;
+      }
+      root = selected[fragment].front();
       std::ranges::copy(selected[fragment], std::back_inserter(partition_.root_conductors));
     }
     std::ranges::sort(partition_.root_conductors);

@@ -47,7 +47,7 @@ struct Partition {
   // Under kLocal, ascending: the voltages in the drops of a per-phase boundary. Only the rows beyond it relate their
   // phases, so each step has a prior.
   std::vector<Index> boundary_conductors;
-  // Likewise: the conductors of the node of a per-phase root that is no angle reference.
+  // Likewise: the conductors of the node of a root whose fragment has such a boundary.
   std::vector<Index> root_conductors;
   std::unique_ptr<const EliminationTree> tree;
 };

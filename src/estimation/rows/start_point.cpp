@@ -46,6 +46,28 @@ bool measures_branch_power(const RowSource& source) {
   return (source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex;
 }
 
+// Calls visit(branch) for the branch of a flow reading. A symmetric sensor has one row, of the mean of all its wires.
+void visit_measured_branches(const grid::ZonePlan& plan, const RowSource& source, const auto& visit) {
+  if (!plan.couplings || !plan.couplings->channels[source.sensor].is_symmetric) return visit(source.branch);
+  for (const grid::PlanTerm& pin : plan.couplings->channels[source.sensor].pins) {
+    for (const grid::PlanTerm& current : plan.couplings->pins[pin.index].currents) visit(current.index);
+  }
+}
+
+// In a per-phase feeder, the power is relative to that of the problem's values.
+void add_flow_reading(const FeederModel& model, std::size_t zone, const Problem& problem, const RowSource& source,
+                      const Row& row, std::span<VertexState> states) {
+  const std::vector<Index>& vertices = model.tree.branch_vertices[zone];
+  const double variance = sum_entries(row.total_variance) / 2;
+  if (vertices[source.branch] == kNoIndex || variance == kInfinity) return;
+  const Complex power = to_complex(model.is_per_phase() ? problem.linearize(row).residual : row.value);
+  const bool is_at_child = vertices[source.branch] == model.tree.bus_vertices[zone][source.bus];
+  visit_measured_branches(model.plan->zones[zone], source, [&](Index branch) {
+    if (vertices[branch] != kNoIndex && variance < states[vertices[branch]].reading.variance)
+      states[vertices[branch]].reading = {is_at_child ? power : -power, variance};
+  });
+}
+
 double compute_squared_ambiguity(const Row& injection) {
   if (injection.prior_odds == 0 || injection.prior_odds > kImplausibleOdds) return 0;
   const Vector2 distance = injection.variance < kInfinity ? injection.value - injection.fallback : Vector2{};
@@ -65,12 +87,7 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
                  state.squared_ambiguity = std::max(state.squared_ambiguity, compute_squared_ambiguity(row));
                  state.has_prior |= row.has_soft_prior;
                } else if (measures_branch_power(source)) {
-                 const Index vertex = model.tree.branch_vertices[zone][source.branch];
-                 const double variance = sum_entries(row.total_variance) / 2;
-                 if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
-                 const Vector2 power = is_relative ? problems[zone].linearize(row).residual : row.value;
-                 states[vertex].reading = {
-                     to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? power : -power), variance};
+                 add_flow_reading(model, zone, problems[zone], source, row, states);
                }
              });
 }
@@ -180,12 +197,14 @@ bool is_feeder_border(const FeederModel& model, std::size_t zone, Index branch) 
 }
 
 // Returns the variance of the best reading of the flow in `branch`, or infinity.
-double find_reading_variance(const Circuit& circuit, const Problem& problem, Index branch) {
+double find_reading_variance(const grid::ZonePlan& plan, const Circuit& circuit, const Problem& problem, Index branch) {
   double variance = kInfinity;
   for (const Row& row : problem.select_rows(RowKind::kPower, RowKind::kCurrentMagnitude)) {
     const RowSource& source = circuit.rows[&row - problem.rows.data()];
-    if (measures_branch_power(source) && source.branch == branch)
-      variance = std::min(variance, sum_entries(row.total_variance) / 2);
+    if (!measures_branch_power(source)) continue;
+    visit_measured_branches(plan, source, [&](Index measured_branch) {
+      if (measured_branch == branch) variance = std::min(variance, sum_entries(row.total_variance) / 2);
+    });
   }
   return variance;
 }
@@ -337,32 +356,34 @@ void start_conductors(const FeederModel& model, std::span<Problem> problems, std
 void set_start_point(const FeederModel& model, std::span<Problem> problems) {
   ScratchVector<VertexState> states(model.tree.vertices.size());
   model.is_per_phase() ? start_conductors(model, problems, states) : start_balanced_feeder(model, problems, states);
-  visit_rows(model, problems, RowKind::kBoundary, RowKind::kDrop,
-             [&](Row& row, const RowSource& source, std::size_t zone) {
-               if (source.branch == kNoIndex) return;
-               const Index vertex = model.tree.branch_vertices[zone][source.branch];
-               if (source.kind == RowKind::kDrop) {
-                 if (vertex != kNoIndex) {
-                   add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
-                 } else if (is_feeder_border(model, zone, source.branch)) {
-                   add_flow_uncertainty(
-                       problems[zone], find_reading_variance(model.circuits[zone], problems[zone], source.branch), row);
-                 }
-                 return;
-               }
-               // What supplies the zone follows from its own rows, so a prior there would count them twice.
-               const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
-               const double tie_variance = square(kTieFlowSigma * row.capacity);
-               double variance = std::min(tie_variance, is_downstream ? states[vertex].injection.variance : kInfinity);
-               // The flow of the start rests on such a reading or on its prior, so it must not decide between them.
-               if (vertex != kNoIndex && states[vertex].squared_ambiguity > tie_variance)
-                 variance += states[vertex].squared_ambiguity;
-               row.value = -problems[zone].linearize(row).residual;
-               row.total_variance = row.variance =
-                   Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
-               if (vertex != kNoIndex && !model.tree.vertices[model.tree.vertices[vertex].parent].is_owned)
-                 row.fallback = to_vector(states[vertex].losses);
-             });
+  visit_rows(
+      model, problems, RowKind::kBoundary, RowKind::kDrop, [&](Row& row, const RowSource& source, std::size_t zone) {
+        if (source.branch == kNoIndex) return;
+        const Index vertex = model.tree.branch_vertices[zone][source.branch];
+        if (source.kind == RowKind::kDrop) {
+          if (vertex != kNoIndex) {
+            add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
+          } else if (is_feeder_border(model, zone, source.branch)) {
+            add_flow_uncertainty(
+                problems[zone],
+                find_reading_variance(model.plan->zones[zone], model.circuits[zone], problems[zone], source.branch),
+                row);
+          }
+          return;
+        }
+        // What supplies the zone follows from its own rows, so a prior there would count them twice.
+        const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
+        const double tie_variance = square(kTieFlowSigma * row.capacity);
+        double variance = std::min(tie_variance, is_downstream ? states[vertex].injection.variance : kInfinity);
+        // The flow of the start rests on such a reading or on its prior, so it must not decide between them.
+        if (vertex != kNoIndex && states[vertex].squared_ambiguity > tie_variance)
+          variance += states[vertex].squared_ambiguity;
+        row.value = -problems[zone].linearize(row).residual;
+        row.total_variance = row.variance =
+            Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
+        if (vertex != kNoIndex && !model.tree.vertices[model.tree.vertices[vertex].parent].is_owned)
+          row.fallback = to_vector(states[vertex].losses);
+      });
 }
 
 }  // namespace gridse::estimation
