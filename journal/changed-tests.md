@@ -366,3 +366,9 @@ No independent tester has read these yet.
 | `SeededOutstationTest` calls its check as a function, which `SeededValueTest` shares | The same seeds and assertions |
 | The listener of `OutstationSessionTest` counts a refusal, as the session did before | The same assertions |
 | Seeds 8317 and 10215 of `simulate` are tests again | They pass. The simulator's draws have changed since they failed, so they may not reach that case |
+
+## Faults of whole sensors
+
+| Change | Effect |
+|---|---|
+| The marks of K330 and K331 are removed | Stricter |

@@ -13,8 +13,9 @@
 | Bug | What is known |
 |---|---|
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Steps](events-without-evidence.md) now cover three quarters of the outages. The rest, taps and joints change no reading beyond its noise |
-| K330, K331 | What remains of accuracy-4 and 5: [2 of 320 cases](bugs/phases-of-one-voltmeter-confirm-each-other.md), and 3 of 135 |
 | K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers. On overloaded cores one of its alarms still cleared once, without a test; stale zones are the guess |
+| K570 | What remains of [accuracy-7 and K330](bugs/reversed-head-sensor.md). Of K331, 1 of 352 cases remains, undiagnosed and without a test |
+| K571 | No fix has been tried. It [protected a flow with one pseudo component](bugs/pseudo-component-hides-overload.md), which now has a label of its own |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |
 | K220 | The readings have [an origin per value](bugs/one-label-per-sensor.md). The estimator does not use it yet |
@@ -28,7 +29,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 
 | Kind | Findings |
 |---|---|
-| Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); accuracy-6 and 7, flags-1, review-4; the error with rooftop solar on one phase; W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
+| Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); the error with rooftop solar on one phase, which was [not reproduced](source-voltmeters.md#per-phase); W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | assumptions-5, J48; substitutes for aggregates and alarm blocks; the runbook's contradictions; `backup create` writes a checkpoint before it frees a full disk |
 | Activation | Of J23, a renumbering without labels that looks like an edit |
 | Telemetry | J14, J15, J31; a paused gateway's old point map, and unknown states that no coordinator hears of. inputs-18, inputs-K23, the set-back form of inputs-K24, W15, W17, W18, W20 and J21 are [undecidable](telemetry-conditions.md); that page also has K260, K300, K580 and K581 |
@@ -37,7 +38,7 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 
 ## Costs that need another look
 
-- The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5.
+- The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5. [Its parts](bugs/calm-weather-passes-for-certainty.md) are measured.
 - Held meters still make the groups' factors larger, though [within a bound](tree-arithmetic.md#held-meters). limits-2 no longer skips a snapshot.
 - An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.
 - A study of 40,000 buses takes about 0.9 s instead of 0.33, on busy cores.
@@ -61,7 +62,7 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 
 - Just after a store returns, the redundancy summary names its loss as a risk to data, because its peers have not yet compared with it. No fix was tried.
 - The console judges a four-wire delta to ground, because an estimate marks only ungrounded buses. `gridse export --bus` takes the ID in each snapshot's own model.
-- Per phase, with voltmeters only at the sources, the RMS error at 40,000 buses was 1.9e-3 pu on two seeds, where power-grid-model has 5.9e-4 and 8.8e-4.
+- Per phase, with delta windings and voltmeters only at the sources, symmetric readings give phases that [differ by up to 5e-3 pu](source-voltmeters.md#per-phase).
 - A gzipped frame may be dropped if its client disconnects before the decompression ends.
 - With `--part`, a missing stream of any other region excuses a withheld bus beyond a tie between regions, so such hit rates can be too high.
 - A late exception on the way down can skip a snapshot instead of making its feeder stale. Zones that stall on helper threads also block their callers.

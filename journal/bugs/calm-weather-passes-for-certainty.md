@@ -46,6 +46,20 @@ A group now defers at most eight flows, and no distribution transformer's tap if
 The preset's weather is calm, so it shows only the cost. A feeder without held readings pays one scan of their labels. Calibrated, `harsh` has 0.52 times the baseline's error instead of 0.41, above the benchmark's limit of 0.5.
 At 4,000 buses a snapshot took 19 to 28 ms instead of 17 to 24 under `field,held`, and 15 to 22 instead of 15 to 19 under `field`. Those are three runs on a saturated machine, and include other fixes of this release.
 
+**Where the cost is.** Nearly all of it is in the 400 V grids, whose taps and ratios only held voltmeters show. Each row removes one term, on six networks of 4,000 buses. None of them is a fix, because each term covers a real change.
+
+| RMS error, 1e-3 pu | `field,held` | `harsh` |
+|---|---|---|
+| f6a69a79 | 1.18 | 1.37 |
+| Now | 1.40 | 1.72 |
+| Common errors fixed at 0.02 | 1.38 | 1.46 |
+| No change of the supply | 1.30 | 1.66 |
+| No drift from the injections | 1.23 | 1.35 |
+| No measured flow shows a change | 1.17 | 1.61 |
+| A flow's residual and those of the injections add with their signs, so that the losses cancel | 1.37 | 1.72 |
+
+So in calm weather, measured flows often seem to show a change. The guess is that single faulty meters beyond them do that.
+
 **Fixed later (K332).** A feeder with one 400 V grid of held voltmeters cannot tell a supply step from that grid's tap, and the vote gave the tap. A significant distance that half of the sections show is now covered at 4.5 σ.
 On 60 random small feeders, supply steps of 0.02 to 0.08 pu misled in 16 before and in none now. Wrong taps mislead in none either way, but their RMS error rises from 0.0031 to 0.0057 pu. Calm snapshots are unchanged.
 Several such feeders beside one busbar voltmeter were not measured.

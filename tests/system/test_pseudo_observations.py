@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 
 from gridse_check.planted_errors import scale_variances
@@ -224,3 +225,17 @@ def test_measured_overload_of_a_substation_stands_against_the_pseudo_loads_of_it
     estimate, _ = feeder.estimate_load_level(case, 2.5)
 
     assert estimate.elements[transformer].get("loading", 0) > 1.3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K571: only priors contradict the pseudo flow")
+def test_error_bars_cover_a_pseudo_flow_that_is_far_from_the_priors(case):
+    feeder = LongFeeder(node_count=20)
+    feeder.dataset["sym_power_sensor"].clear()
+    for _ in range(2):
+        feeder.add_voltage_sensor(feeder.nodes[0], 0.002)
+    values = {feeder.add_power_sensor(feeder.lines[0], 2e5): {"p_measured": 2.2e7, "q_measured": 7e6}}
+
+    estimate = feeder.estimate_snapshot(case, values)
+
+    errors = estimate.compute_normalized_errors(abs(PowerFlow(feeder.dataset).node_voltages))
+    assert estimate.suspect_zones or np.nanmax(errors) < 6
