@@ -57,8 +57,10 @@ At 4,000 buses a snapshot took 19 to 28 ms instead of 17 to 24 under `field,held
 | No drift from the injections | 1.23 | 1.35 |
 | No measured flow shows a change | 1.17 | 1.61 |
 | A flow's residual and those of the injections add with their signs, so that the losses cancel | 1.37 | 1.72 |
+| That, less the distances of the meters that are 4 σ from their priors | 1.26 | 1.64 |
 
-So in calm weather, measured flows often seem to show a change. The guess is that single faulty meters beyond them do that.
+So in calm weather, measured flows often seem to show a change. Faulty meters cause a part of that. The last row was not kept, because one large customer could then hide a real change, and that was not measured.
+Most of the remaining ones are above a few small loads, whose own changes pass for a common one.
 
 **Fixed later (K332).** A feeder with one 400 V grid of held voltmeters cannot tell a supply step from that grid's tap, and the vote gave the tap. A significant distance that half of the sections show is now covered at 4.5 σ.
 On 60 random small feeders, supply steps of 0.02 to 0.08 pu misled in 16 before and in none now. Wrong taps mislead in none either way, but their RMS error rises from 0.0031 to 0.0057 pu. Calm snapshots are unchanged.
