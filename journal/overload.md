@@ -347,7 +347,7 @@ The twin does the work, so these runs shed nothing.
 
 ### When both twins are overloaded
 
-The root needs a certificate from every area of its solve. If only the tasks of both hosts of a range were slow, they stayed alive and their factor never came (K440): their parent [now substitutes](bugs/slow-hosts-skip-every-snapshot.md).
+The root needs a certificate from every area of its solve. If only the tasks of both hosts of a range were slow, they stayed alive and their factor never came (K440). That is open: a substitution by their parent [was undone](bugs/slow-hosts-skip-every-snapshot.md).
 Shards that kept arriving until the commit cutoff cost the snapshot (K441): the area [now withdraws those feeders](bugs/late-shards-cost-all-areas.md).
 
 ### A uniform overload on real processes

@@ -33,7 +33,7 @@ bool is_eligible(const RangeOffer& offer, const Fingerprints& eligible_frames) {
 void ChildLink::add_message(const std::string& sender, const RangeMessage& message) {
   HostState& state = hosts_[sender];
   state.message_time_ms = round_.host.get_time_ms();
-  if (!round_.topology.index || is_host(sender)) {
+  if (!round_.topology.index || std::ranges::count(list_hosts(), sender) > 0) {
     unanswered_poll_count_ = 0;
   }
   if (message.has_report()) {
@@ -66,13 +66,8 @@ void ChildLink::add_report(const RangeMessage& message, HostState& state) {
 }
 
 void ChildLink::add_result(const std::string& sender, const RangeResult& result) {
-  const auto entry = requests_.find(result.request_digest());
-  if (round_.topology.index && !result.has_certificate() && is_host(sender) &&
-      (entry == requests_.end() || !entry->second.is_sent() ||
-       round_.host.get_time_ms() < compute_substitution_time_ms(entry->second.first_time_ms))) {
-    round_.host.slow_ranges.erase(range_);
-  }
-  if (entry == requests_.end() ? result.has_certificate() : entry->second.answer.has_value()) {
+  if (const auto entry = requests_.find(result.request_digest());
+      entry == requests_.end() ? result.has_certificate() : entry->second.answer.has_value()) {
     return;
   }
   Answer answer{result};
@@ -182,45 +177,6 @@ void ChildLink::repeat_request_if_due(SentRequest& sent) {
   send_request(sent.request, hosts);
 }
 
-// Slow hosts lengthen the recent attempts, and so the timeout. That must not postpone the substitution for ever.
-std::int64_t ChildLink::compute_substitution_time_ms(std::int64_t request_time_ms) const {
-  const std::int64_t last_time_ms =
-      round_.snapshot_id + (round_.host.cluster.cutoffs.commit - (round_.get_resend_interval() / 2)).count();
-  return std::max(request_time_ms + (count_levels(range_) * round_.get_response_timeout()).count(),
-                  std::min(compute_timeout_ms(request_time_ms, request_time_ms + round_.host.cluster.period.count()),
-                           last_time_ms));
-}
-
-bool ChildLink::awaits_factor(const SentRequest& sent) const {
-  return sent.awaits_answer() && sent.request.solve_digest().empty() && !is_superseded(sent.request.offer_digest());
-}
-
-bool ChildLink::lacks_factor() const {
-  return std::ranges::any_of(requests_, [this](const auto& entry) { return awaits_factor(entry.second); });
-}
-
-void ChildLink::substitute_for_slow_hosts(bool is_outlier) {
-  const std::string& name = round_.host.environment.get_node_name();
-  if (is_substituted_ || is_host(name)) {
-    return;
-  }
-  const auto is_factor_overdue = [this](const SentRequest& sent) {
-    return awaits_factor(sent) && round_.check_time_reached(compute_substitution_time_ms(sent.first_time_ms));
-  };
-  if (is_outlier && std::ranges::any_of(std::views::values(requests_), is_factor_overdue)) {
-    round_.host.slow_ranges.insert(range_);
-  }
-  if (round_.host.slow_ranges.contains(range_)) {
-    is_substituted_ = true;
-    send_request(RangeRequest(), {name});
-    for (const auto& [digest, sent] : requests_) {
-      if (sent.awaits_answer()) {
-        send_request(sent.request, {name});
-      }
-    }
-  }
-}
-
 // An area without any frame learns of the snapshot only from its parent. The others report by themselves.
 void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
   for (auto& [digest, sent] : requests_) {
@@ -240,7 +196,7 @@ void ChildLink::send_due_requests(const Fingerprints& eligible_frames) {
                                                  : round_.adoption_time_ms + (round_.get_resend_interval() / 6).count();
   const bool is_due = round_.check_time_reached(due_time_ms);
   if (is_due && unanswered_poll_count_++ == kUnansweredPollLimit) {
-    is_substituted_ = !is_host(round_.host.environment.get_node_name());
+    is_substituted_ = std::ranges::count(list_hosts(), round_.host.environment.get_node_name()) == 0;
   }
   if (is_due || conflicts != sent_frames_) {
     poll_time_ms_ = round_.host.get_time_ms();

@@ -7,8 +7,7 @@
 // other hosts get the request if the partner does not accept it at once, falls silent, or is slow
 // (journal/tree-traffic.md).
 //
-// If all hosts of the child leave two polls unanswered, or a factor overdue, this host runs the child too, as their
-// substitute. After an overdue factor it does so from the start of each snapshot, until a host is in time again.
+// If all hosts of the child leave two polls unanswered, this host runs the child too, as their substitute.
 
 #include "area/round_context.h"
 
@@ -35,10 +34,6 @@ class ChildLink {
   [[nodiscard]] const Answer* find_answer(const RangeRequest& request) const;
   // Repeats the unanswered requests, and asks silent hosts, or those that use another frame, for their reports.
   void send_due_requests(const Fingerprints& eligible_frames);
-
-  // Only an overdue factor of an outlier starts a substitution. If most children are slow, this host would be too.
-  void substitute_for_slow_hosts(bool is_outlier);
-  [[nodiscard]] bool lacks_factor() const;
 
   // Of the round's topology version: the last offer of each host.
   [[nodiscard]] std::vector<const RangeOffer*> list_current_offers() const;
@@ -90,10 +85,6 @@ class ChildLink {
   // Whether each host has withdrawn the offer, or has moved on to one that is no worse.
   [[nodiscard]] bool is_superseded(const Digest& offer_digest) const;
   void repeat_request_if_due(SentRequest& sent);
-  [[nodiscard]] bool is_host(const std::string& name) const { return std::ranges::count(list_hosts(), name) > 0; }
-  // Returns the cluster time from which a factor that was requested at `request_time_ms` needs a substitute.
-  [[nodiscard]] std::int64_t compute_substitution_time_ms(std::int64_t request_time_ms) const;
-  [[nodiscard]] bool awaits_factor(const SentRequest& sent) const;
 
   RoundContext& round_;
   AreaRange range_;

@@ -57,8 +57,6 @@ class HostContext {
   StorePool stores = cluster.get_store_pool();
   NodeTree tree{cluster};
   MessageTimes last_message_times;
-  // The children whose hosts' last factor was overdue (child_link.h).
-  std::set<AreaRange> slow_ranges;
   HedgeDelay hedge_delay{cluster, kHedgeDelay};
   // Advances everything on the host.
   Trigger trigger;

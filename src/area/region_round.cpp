@@ -97,10 +97,7 @@ void RegionRound::advance_selection() {
   }
   OfferPointers offers(inputs_.children.size());
   bool is_due = true;
-  const bool are_few_slow =
-      2 * std::ranges::count_if(inputs_.children, &ChildLink::lacks_factor) <= std::ssize(inputs_.children) + 1;
   for (std::size_t child = 0; child < offers.size(); ++child) {
-    inputs_.children[child].substitute_for_slow_hosts(are_few_slow);
     inputs_.children[child].send_due_requests(inputs_.eligible_frames);
     offers[child] = select_offer(child);
     is_due &= offers[child] != nullptr || check_wait_ended(inputs_.children[child]);

@@ -8,12 +8,14 @@ REASONS = {
     "PassesDoNotNeedTheKeptCausesOfOtherElements": "the kept causes of all areas are one blob",
     "OverloadedCoordinatorsShedFeeders": "shedding does not relieve a coordinator's main thread",
     "ElectionAfterASwitchingStormKeepsTheLimitOfOneFault": "the freeze cutoff and an election exceed 750 ms",
+    "OverloadedHostsOfOneAreaCostNoSnapshot": "a range whose hosts are alive is never left out",
     "OverloadedStoresOfOneAreaCostNoSnapshot": "an area's manifest waits in the queues of its stores",
     "CorrectedSignOfAStatusIsApplied": "the retained report has the time of the logged one",
     "ChangeAfterAFrameHasLeftEndsItsHolds": "only the gateway ends a hold",
 }
 # Of the tests that are not in roles_test.
 EXECUTABLE_NAMES = {
+    "OverloadedHostsOfOneAreaCostNoSnapshot": "api_test",
     "OverloadedStoresOfOneAreaCostNoSnapshot": "api_test",
     "CorrectedSignOfAStatusIsApplied": "api_test",
     "ChangeAfterAFrameHasLeftEndsItsHolds": "api_test",

@@ -159,7 +159,6 @@ class OverloadedCluster : public SubstationCluster {
   std::uint32_t omission_count = 0;
   std::uint32_t missing_count = 0;
   std::uint32_t absence_count = 0;
-  std::map<protocol::Envelope::BodyCase, int> sent_counts;
 
  private:
   using FractionalDuration = std::chrono::duration<double, std::milli>;
@@ -188,7 +187,6 @@ class OverloadedCluster : public SubstationCluster {
   }
 
   void observe_message(const std::string& sender, const std::string& receiver, const protocol::Envelope& message) {
-    ++sent_counts[message.body_case()];
     if (message.has_commit_notice()) {
       auto record = protocol::decode_record<protocol::CommitRecord>(message.commit_notice().record());
       head_ = record.snapshot_id() > head_.snapshot_id() ? std::move(record) : head_;
@@ -300,20 +298,6 @@ TEST(OverloadIsolationTest, LostResponseToACommitCausesNoTransactionOfAnAreaNode
   EXPECT_EQ(area_transaction_count, 0);
 }
 
-// With 20 areas, the same nodes also host a region.
-TEST(OverloadIsolationTest, OverloadedHostsOfOneAreaCostNoSnapshot) {
-  for (const auto& [area_count, substations_per_area] : {std::pair(6, 4), {20, 2}}) {
-    OverloadedCluster cluster(area_count, substations_per_area);
-    cluster.sent_counts.clear();
-    cluster.run_snapshot();
-    const int normal_count = cluster.sent_counts[protocol::Envelope::kFactorBatch];
-    EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("area", 0), /*snapshot_count=*/5).complete_count, 5);
-    cluster.sent_counts.clear();
-    cluster.run_snapshot();
-    EXPECT_EQ(cluster.sent_counts[protocol::Envelope::kFactorBatch], normal_count) << "a substitute is still running";
-  }
-}
-
 TEST(OverloadIsolationTest, OverloadedWorkersOfOneAreaCostNoSnapshot) {
   OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/8);
   const std::set<std::string> workers = cluster.list_area_nodes("worker", 0);
@@ -348,7 +332,12 @@ TEST(OverloadIsolationTest, StreamOfShedFeedersIsNotCountedAsAbsent) {
   EXPECT_EQ(cluster.absence_count, cluster.missing_count);
 }
 
-// An open bug. tests/system/test_known_protocol_issues.py expects this test to fail.
+// Open bugs. tests/system/test_known_protocol_issues.py expects these tests to fail.
+TEST(OverloadIsolationTest, DISABLED_OverloadedHostsOfOneAreaCostNoSnapshot) {
+  OverloadedCluster cluster(/*area_count=*/6, /*substations_per_area=*/4);
+  EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("area", 0), /*snapshot_count=*/5).skip_count, 0);
+}
+
 TEST(OverloadIsolationTest, DISABLED_OverloadedStoresOfOneAreaCostNoSnapshot) {
   OverloadedCluster cluster(/*area_count=*/14, /*substations_per_area=*/2);
   EXPECT_EQ(cluster.overload_nodes(cluster.list_area_nodes("store", 0), /*snapshot_count=*/3).skip_count, 0);
