@@ -53,6 +53,11 @@ bool has_drainable_host(const fs::path& site, const node::ClusterConfig& config)
 // A rotation must not give its secrets to a machine that has left the cluster. It must also work without a cluster.
 void delete_retired_machines(const fs::path& site) {
   const node::ClusterConfig config = node::load_site_config(site);
+  if (node::is_site(site)) {  // Release 0.4.0 kept the directories of replaced machines.
+    for (const fs::path& directory : node::delete_unlisted_machines(site, config)) {
+      fmt::print(stderr, "Deleted {}, because that machine was replaced.\n", directory.string());
+    }
+  }
   if (!has_drainable_host(site, config)) {
     return;
   }

@@ -171,6 +171,7 @@ void replace_hosts(const fs::path& site, const std::vector<std::string>& replace
     }
   }
   save_site_config(site, config);
+  delete_unlisted_machines(site, config);
 }
 
 }  // namespace gridse::node

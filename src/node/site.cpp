@@ -51,6 +51,18 @@ void link_or_copy_file(const fs::path& source, const fs::path& target) {
   fs::rename(temporary_path, target);
 }
 
+std::vector<fs::path> delete_unlisted_machines(const fs::path& site, const ClusterConfig& config) {
+  const std::set<std::string> hosts = list_hosts(config);
+  std::vector<fs::path> directories;
+  for (const fs::path& directory : fs::directory_iterator(site / "machines")) {
+    if (!hosts.contains(directory.filename()) && fs::exists(directory / kMachineFileName)) {
+      directories.push_back(directory);
+    }
+  }
+  for (const fs::path& directory : directories) fs::remove_all(directory);
+  return directories;
+}
+
 void save_site_config(const fs::path& site, const ClusterConfig& config) {
   save_config(site / kConfigFileName, config);
   save_client_file(site / kClientFileName, config, {});

@@ -26,6 +26,10 @@ std::set<std::string> list_hosts(const ClusterConfig& config);
 // Omits the hosts without a directory in `site`, which get no new files.
 std::set<std::string> list_site_hosts(const std::filesystem::path& site, const ClusterConfig& config);
 void create_machine_directories(const std::filesystem::path& site, const std::set<std::string>& hosts);
+// Deletes the directories of the machines that `config` no longer has, so that no copy reaches them. Returns their
+// paths.
+std::vector<std::filesystem::path> delete_unlisted_machines(const std::filesystem::path& site,
+                                                            const ClusterConfig& config);
 
 // Atomically replaces `target` by a hard link to `source`, or by a copy where the file system has none, as on FAT.
 void link_or_copy_file(const std::filesystem::path& source, const std::filesystem::path& target);

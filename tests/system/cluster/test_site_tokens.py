@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import shutil
 import subprocess
 import tomllib
 from pathlib import Path
@@ -148,3 +149,16 @@ def test_rotation_notices_a_revoked_secret_that_was_added_again(deployment, run_
         replace_file(path, path.read_text() + TOKEN_TABLE)
     wait_for_status_code(client, SECRET, 200)
     assert_rotation_is_refused(run_gridse, client)
+
+
+def test_replaced_machine_gets_no_new_token(run_gridse, network_file, base_port, tmp_path):
+    site = tmp_path / "site"
+    arguments = ("--hosts=127.0.0.2,127.0.0.3,127.0.0.4", "--network", network_file, "--base-port", base_port)
+    run_gridse("init", "--retention=1d", *arguments, "--output", site)
+    old_directory = shutil.copytree(site / "machines/127.0.0.4", tmp_path / "old")
+    run_gridse("reconfigure", site, "--offline", "--replace", "127.0.0.4=127.0.0.9")
+    assert not (site / "machines/127.0.0.4").exists()
+    old_directory.rename(site / "machines/127.0.0.4")  # As release 0.4.0 has left it.
+    assert "Deleted" in run_gridse("rotate", "token", site, "--offline").stderr
+    copy_site(site)
+    assert sorted(path.name for path in tmp_path.glob("127.*")) == ["127.0.0.2", "127.0.0.3", "127.0.0.9"]
