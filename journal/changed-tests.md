@@ -372,3 +372,9 @@ No independent tester has read these yet.
 | Change | Effect |
 |---|---|
 | The marks of K330 and K331 are removed | Stricter |
+
+## A full backup disk
+
+| Change | Effect |
+|---|---|
+| `test_shorter_retention_frees_a_full_backup_disk` shares its setup with a new test, and waits for the fixture's aggregates before its first backup | The same assertions. Estimates that the backup's aggregates lack are no longer deleted, so the wait keeps it deterministic |

@@ -101,13 +101,6 @@ Losses parse_accepted_losses(const std::vector<protocol::KeyValue>& entries) {
   return losses;
 }
 
-const protocol::SnapshotRange* find_loss(const Losses& losses, std::int64_t first_ms, std::int64_t last_ms) {
-  const auto loss = std::ranges::find_if(losses, [=](const protocol::SnapshotRange& range) {
-    return range.first_snapshot_id() <= first_ms && last_ms <= range.last_snapshot_id();
-  });
-  return loss == losses.end() ? nullptr : &*loss;
-}
-
 std::set<Index> list_part_buckets(Index part, Index part_count) {
   std::set<Index> buckets;
   for (Index bucket = part; bucket < kMergedBucketCount; bucket += part_count) buckets.insert(bucket);

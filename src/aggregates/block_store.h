@@ -36,8 +36,6 @@ struct BlockQuery {
 
 // `entries` is the result of a read of kAcceptedLossKeyPrefix.
 Losses parse_accepted_losses(const std::vector<protocol::KeyValue>& entries);
-// Returns the loss that includes both times, or nullptr.
-const protocol::SnapshotRange* find_loss(const Losses& losses, std::int64_t first_ms, std::int64_t last_ms);
 
 // Returns the buckets of one of `part_count` equal parts of the elements, which is a power of two.
 std::set<Index> list_part_buckets(Index part, Index part_count);

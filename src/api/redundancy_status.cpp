@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "aggregates/block_store.h"
 #include "blob_store/store_selection.h"
 #include "cluster/placement/placement.h"
 #include "cluster/role_names.h"
@@ -153,10 +154,19 @@ std::vector<UnreadableRange> merge_ranges(std::vector<protocol::SnapshotRange> r
   return ranges;
 }
 
+bool have_aggregates_expired(const ClusterStatus& status, protocol::SnapshotId snapshot_id) {
+  if (!status.aggregate_settings || !status.heads || !status.heads->commit) return false;
+  const std::int64_t block_end_ms =
+      snapshot_id + (aggregates::kIntervalsPerBlock * status.aggregate_settings->interval_ms());
+  return aggregates::compute_expiry_id(*status.aggregate_settings, block_end_ms) <
+         status.heads->commit->record.first_retained_snapshot_id();
+}
+
+std::string format_time(protocol::SnapshotId id) {
+  return id == 0 ? "the start of the log" : fmt::format("{:%F %T}", fmt::gmtime(id / 1000));
+}
+
 std::string describe_unreadable_range(std::string_view subject, const UnreadableRange& range) {
-  const auto format_time = [](protocol::SnapshotId id) {
-    return id == 0 ? "the start of the log" : fmt::format("{:%F %T}", fmt::gmtime(id / 1000));
-  };
   return fmt::format("{} from {} to {} UTC cannot be read (snapshots {} to {}){}", subject,
                      format_time(range.first_snapshot_id), format_time(range.last_snapshot_id), range.first_snapshot_id,
                      range.last_snapshot_id, range.is_accepted ? "; an operator has accepted their loss" : "");
@@ -242,6 +252,25 @@ std::string describe_unreadable_estimates(const UnreadableRange& range) {
 
 std::string describe_unreadable_aggregates(const UnreadableRange& range) {
   return describe_unreadable_range("aggregates or logged alarms", range);
+}
+
+std::vector<std::string> list_past_loss_warnings(const ClusterStatus& status) {
+  std::vector<UnreadableRange> reported = list_unreadable_estimates(status);
+  std::ranges::move(list_unreadable_aggregates(status), std::back_inserter(reported));
+  std::vector<std::string> warnings;
+  for (const UnreadableRange& loss : merge_ranges(status.accepted_losses, status)) {
+    const auto includes_loss = [&loss](const UnreadableRange& range) {
+      return range.first_snapshot_id <= loss.first_snapshot_id && loss.last_snapshot_id <= range.last_snapshot_id;
+    };
+    if (std::ranges::none_of(reported, includes_loss) && !have_aggregates_expired(status, loss.last_snapshot_id)) {
+      warnings.push_back(fmt::format(
+          "the aggregates and the alarm log may be incomplete from {} to {} UTC (snapshots {} to {}), for which an "
+          "operator has accepted a loss",
+          format_time(loss.first_snapshot_id), format_time(loss.last_snapshot_id), loss.first_snapshot_id,
+          loss.last_snapshot_id));
+    }
+  }
+  return warnings;
 }
 
 }  // namespace gridse::api

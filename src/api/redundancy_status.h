@@ -40,5 +40,7 @@ std::string describe_unreadable_estimates(const UnreadableRange& range);
 // The same for the gateways' reports of aggregates, by the start times of their intervals.
 std::vector<UnreadableRange> list_unreadable_aggregates(const protocol::ClusterStatus& status);
 std::string describe_unreadable_aggregates(const UnreadableRange& range);
+// The aggregates omit an accepted loss also when nothing is unreadable any more, as after its estimates have expired.
+std::vector<std::string> list_past_loss_warnings(const protocol::ClusterStatus& status);
 
 }  // namespace gridse::api

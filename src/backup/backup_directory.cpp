@@ -6,6 +6,9 @@
 
 #include "backup/missing_blobs.pb.h"
 #include "common/file_io.h"
+#include "common/parse_number.h"
+#include "records/accepted_loss.h"
+#include "records/aggregate_keys.h"
 #include "records/model/compiled_model.h"
 #include "storage/blob/segment_reader.h"
 #include "storage/blob_disk.h"
@@ -22,6 +25,8 @@ constexpr const char* kCheckpointFileName = "checkpoint";
 // The blobs are useless without a checkpoint. Releases before 0.3.0 wrote no copy.
 constexpr const char* kCheckpointCopyFileName = "checkpoint.copy";
 constexpr const char* kMissingBlobsFileName = "missing_blobs";
+// An empty file, which needs no space. Its extension is a first_retained_snapshot_id that the checkpoint may lack.
+constexpr std::string_view kExpiryMarkerStem = "expired-before";
 constexpr const char* kNetworkFileName = "network.json";
 constexpr const char* kBlobDirectoryName = "store";
 constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
@@ -33,9 +38,38 @@ std::optional<Record> find_intact_record(const fs::path& path) {
   return record ? std::optional(protocol::decode_record<Record>(*record)) : std::nullopt;
 }
 
+std::map<protocol::SnapshotId, fs::path> list_expiry_markers(const fs::path& directory) {
+  std::map<protocol::SnapshotId, fs::path> markers;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    if (path.stem() != kExpiryMarkerStem || !path.has_extension()) continue;
+    if (const auto id = parse_number<protocol::SnapshotId>(path.extension().string().substr(1))) markers[*id] = path;
+  }
+  return markers;
+}
+
 std::optional<Checkpoint> find_checkpoint(const fs::path& directory) {
   std::optional<Checkpoint> checkpoint = find_intact_record<Checkpoint>(directory / kCheckpointFileName);
-  return checkpoint ? std::move(checkpoint) : find_intact_record<Checkpoint>(directory / kCheckpointCopyFileName);
+  if (!checkpoint) checkpoint = find_intact_record<Checkpoint>(directory / kCheckpointCopyFileName);
+  if (const auto markers = list_expiry_markers(directory); checkpoint && !markers.empty()) {
+    checkpoint->mutable_omissions()->set_first_retained_snapshot_id(
+        std::max(markers.rbegin()->first, get_first_retained_id(*checkpoint)));
+  }
+  return checkpoint;
+}
+
+std::vector<protocol::SnapshotRange> list_accepted_losses(const Checkpoint& checkpoint) {
+  std::vector<protocol::SnapshotRange> losses;
+  std::ranges::transform(list_entries(checkpoint, protocol::kAcceptedLossKeyPrefix), std::back_inserter(losses),
+                         protocol::parse_accepted_loss);
+  return losses;
+}
+
+bool is_loss_accepted(const std::vector<protocol::SnapshotRange>& losses, const TypedReference& blob) {
+  if (const std::optional<protocol::SnapshotRange>& range = blob.block_range) {
+    return find_loss(losses, range->first_snapshot_id(), range->last_snapshot_id()) != nullptr;
+  }
+  const protocol::SnapshotId id = blob.reference.snapshot_id();
+  return !is_permanent(blob.reference) && find_loss(losses, id, id) != nullptr;
 }
 
 void check_checkpoint_files(const fs::path& directory) {
@@ -140,6 +174,7 @@ class BackupUpdate {
 
   void copy_blobs(const Checkpoint& checkpoint, bool should_verify) {
     first_retained_id_ = get_first_retained_id(checkpoint);
+    accepted_losses_ = list_accepted_losses(checkpoint);
     should_verify = should_verify || !missing_.is_exhaustive();
     std::vector<TypedReference> reachable_blobs;
     std::vector<TypedReference> other_blobs;
@@ -147,7 +182,8 @@ class BackupUpdate {
     for (const MissingBlobList::Entry& entry : std::exchange(*missing_.mutable_entries(), {})) {
       // A verification finds the reachable ones by itself.
       (should_verify || entry.is_unreachable() ? other_blobs : reachable_blobs)
-          .push_back({entry.reference(), find_content_type(entry.content_type())});
+          .push_back({entry.reference(), find_content_type(entry.content_type()),
+                      entry.has_block_range() ? std::optional(entry.block_range()) : std::nullopt});
       retried_digests.insert(entry.reference().digest());
     }
     // Archives are always followed, which finds the snapshots of a segment file that was lost.
@@ -156,6 +192,7 @@ class BackupUpdate {
              !retried_digests.contains(entry.reference.digest()) && disk_->contains_blob(entry.reference);
     };
     summary_.missing_blobs = {};
+    summary_.accepted_loss_count = 0;
     BlobVisitor visitor{std::bind_front(&BackupUpdate::fetch_blobs, this),
                         std::bind_front(&BackupUpdate::write_fetched_blobs, this),
                         std::bind_front(&BackupUpdate::add_missing_blob, this, /*is_reachable=*/true), should_skip};
@@ -204,23 +241,31 @@ class BackupUpdate {
     const std::string record = checkpoint.SerializeAsString();
     save_record(directory_ / kCheckpointFileName, record);
     save_record(directory_ / kCheckpointCopyFileName, record);
+    for (const auto& [id, path] : list_expiry_markers(directory_)) fs::remove(path);
   }
 
-  // The previous checkpoint stays complete from the new limit on, and keeps at least its latest estimate.
+  // The previous checkpoint stays complete from the new limit on. It keeps its latest estimate, and those that its
+  // aggregates lack.
   void delete_expired_blobs() {
     protocol::SnapshotId limit = first_retained_id_;
-    if (std::optional<Checkpoint> previous = find_checkpoint(directory_)) {
-      if (const protocol::CommitRecord head = get_commit_head(*previous).record; head.has_last_publication()) {
-        limit = std::min(limit, head.last_publication().snapshot_id());
-        previous->mutable_omissions()->set_first_retained_snapshot_id(
-            std::max(limit, get_first_retained_id(*previous)));
-        write_checkpoint_files(*previous);
-        if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left blobs that have expired too.
-          delete_unreferenced_blobs(*previous);
-        }
-      }
+    std::optional<Checkpoint> previous = find_checkpoint(directory_);
+    const protocol::CommitRecord head = previous ? get_commit_head(*previous).record : protocol::CommitRecord();
+    if (!head.has_last_publication()) {
+      disk_->delete_snapshots_before(limit);
+      return;
     }
+    limit = std::min(limit, head.last_publication().snapshot_id());
+    // Releases before 0.4.0 had no aggregates.
+    if (const auto cursors = list_entries(*previous, protocol::kAggregateCursorPrefix); !cursors.empty()) {
+      limit = std::min(limit, protocol::find_saved_time(cursors));
+    }
+    write_file_atomically(directory_ / fmt::format("{}.{}", kExpiryMarkerStem, limit), "", kWriteOptions);
+    previous = find_checkpoint(directory_);
     disk_->delete_snapshots_before(limit);
+    if (head.snapshot_id() < first_retained_id_) {  // Failed runs may have left blobs that have expired too.
+      delete_unreferenced_blobs(previous.value());
+    }
+    write_checkpoint_files(previous.value());
   }
 
   // Only in the segments that have expired whole. `checkpoint` can refer to segments after its last snapshot, because
@@ -284,7 +329,10 @@ class BackupUpdate {
     *entry.mutable_reference() = blob.reference;
     entry.set_content_type(blob.type == nullptr ? "" : blob.type->name());
     entry.set_is_unreachable(!is_reachable);
-    if (is_reachable) {
+    if (blob.block_range) *entry.mutable_block_range() = *blob.block_range;
+    if (is_reachable && is_loss_accepted(accepted_losses_, blob)) {
+      ++summary_.accepted_loss_count;
+    } else if (is_reachable) {
       summary_.missing_blobs.add_blob(blob.reference);
     }
     mark_list_incomplete();
@@ -330,6 +378,7 @@ class BackupUpdate {
   MissingBlobList missing_;
   // Of the checkpoint that is being copied.
   protocol::SnapshotId first_retained_id_ = 0;
+  std::vector<protocol::SnapshotRange> accepted_losses_;
   std::set<std::string> unwritten_keys_;
   TransferSummary summary_;
   bool has_lost_index_ = false;
@@ -402,6 +451,7 @@ TransferSummary BackupDirectory::update_backup(BackupSource& source, bool should
     run_update(update, source, find_checkpoint(directory_), std::exchange(should_verify, true));
     summary.blob_count += update.get_summary().blob_count;
     summary.byte_count += update.get_summary().byte_count;
+    summary.accepted_loss_count = update.get_summary().accepted_loss_count;
     has_lost_index = update.has_lost_index();
   }
   return summary;
@@ -461,8 +511,22 @@ TransferSummary BackupDirectory::read_blobs(BlobVisitor visitor) const {
     summary.add_blobs(blobs);
     visit_blobs(std::move(blobs));
   };
-  visitor.handle_missing_blob = [&](const TypedReference& entry) { summary.missing_blobs.add_blob(entry.reference); };
-  traverse_blobs(load_checkpoint(), visitor);
+  const Checkpoint checkpoint = load_checkpoint();
+  const std::vector<protocol::SnapshotRange> losses = list_accepted_losses(checkpoint);
+  // The backup may have had the only copy of any other blob.
+  std::set<std::string> unreturned_keys;
+  for (const MissingBlobList list = load_missing_blobs(directory_ / kMissingBlobsFileName);
+       const MissingBlobList::Entry& entry : list.entries()) {
+    unreturned_keys.insert(entry.reference().SerializeAsString());
+  }
+  visitor.handle_missing_blob = [&](const TypedReference& entry) {
+    if (unreturned_keys.contains(entry.reference.SerializeAsString()) && is_loss_accepted(losses, entry)) {
+      ++summary.accepted_loss_count;
+    } else {
+      summary.missing_blobs.add_blob(entry.reference);
+    }
+  };
+  traverse_blobs(checkpoint, visitor);
   return summary;
 }
 

@@ -28,6 +28,8 @@ struct TransferSummary {
   std::uint64_t blob_count = 0;
   std::uint64_t byte_count = 0;
   MissingBlobs missing_blobs;
+  // Further missing ones, which the cluster did not return, and whose loss an operator has accepted.
+  std::uint64_t accepted_loss_count = 0;
 };
 
 class BackupDirectory {
@@ -36,8 +38,8 @@ class BackupDirectory {
   explicit BackupDirectory(std::filesystem::path directory);
 
   // Copies what the backup lacks. With `should_verify`, also reads what it has and replaces corrupt blobs. If `source`
-  // lacks blobs, copies all others and then throws MissingBlobError. If the disk fills, first deletes the estimates
-  // that have expired in `source`.
+  // lacks blobs, copies all others and then throws MissingBlobError, unless their loss is accepted. If the disk fills,
+  // first deletes the estimates that have expired in `source` and that the backup's aggregates include.
   TransferSummary update_backup(BackupSource& source, bool should_verify);
 
   // The remaining methods change no file.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <unordered_set>
 
 #include "cluster/log_keys.h"
@@ -28,6 +29,7 @@ const protobuf::Descriptor* get_message_type(const std::string& name) {
 void add_record_references(const protobuf::Descriptor* type, const std::string& bytes, References& references);
 
 void add_references(const protobuf::Message& message, References& references) {
+  const std::size_t first_index = references.size();
   if (const auto* archive = dynamic_cast<const protocol::LogArchive*>(&message)) {
     for (const std::string& record : archive->records()) {
       add_record_references(get_message_type(archive->record_type()), record, references);
@@ -46,6 +48,12 @@ void add_references(const protobuf::Message& message, References& references) {
       } else {
         add_references(value, references);
       }
+    }
+  }
+  if (const auto* block = dynamic_cast<const protocol::AggregateBlock*>(&message)) {
+    for (TypedReference& entry : std::span(references).subspan(first_index)) {
+      entry.block_range.emplace().set_first_snapshot_id(block->first_start_ms());
+      entry.block_range->set_last_snapshot_id(block->last_start_ms());
     }
   }
   // An unknown field could be a reference.
@@ -108,7 +116,11 @@ class Traversal {
         throw std::runtime_error(fmt::format("blob {} was not requested", encode_hex(blob.reference().digest())));
       }
       if (entry.mapped().type != nullptr) {
+        const std::size_t first_index = children.size();
         add_record_references(entry.mapped().type, blob.content(), children);
+        for (TypedReference& child : std::span(children).subspan(first_index)) {
+          if (!child.block_range) child.block_range = entry.mapped().block_range;
+        }
       }
       if (is_shared(entry.mapped())) {
         shared_keys.push_back(entry.key());
@@ -150,6 +162,14 @@ std::string MissingBlobs::format_message() const {
 
 MissingBlobError::MissingBlobError(const MissingBlobs& blobs, std::string_view consequence)
     : std::runtime_error(fmt::format("{}. {}", blobs.format_message(), consequence)) {}
+
+std::vector<protocol::KeyValue> list_entries(const Checkpoint& checkpoint, std::string_view prefix) {
+  std::vector<protocol::KeyValue> entries;
+  for (const Checkpoint::Entry& entry : checkpoint.entries()) {
+    if (entry.key().starts_with(prefix)) entries.push_back({entry.key(), entry.value()});
+  }
+  return entries;
+}
 
 protocol::SnapshotId get_first_retained_id(const Checkpoint& checkpoint) {
   return std::max(get_commit_head(checkpoint).record.first_retained_snapshot_id(),

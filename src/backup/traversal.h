@@ -20,6 +20,8 @@ struct TypedReference {
   BlobReference reference;
   // Null if the blob is not a message.
   const google::protobuf::Descriptor* type = nullptr;
+  // If the blob belongs to a block of aggregates or alarms, the times of that block. Its snapshot_id is its expiry.
+  std::optional<protocol::SnapshotRange> block_range;
 };
 
 inline bool is_permanent(const BlobReference& reference) {
@@ -52,6 +54,9 @@ struct BlobVisitor {
   // True to omit the blob and not follow its references.
   std::function<bool(const TypedReference&)> should_skip = [](const TypedReference&) { return false; };
 };
+
+// Returns the keys of `checkpoint` that start with `prefix`, ascending.
+std::vector<protocol::KeyValue> list_entries(const Checkpoint& checkpoint, std::string_view prefix);
 
 protocol::SnapshotId get_first_retained_id(const Checkpoint& checkpoint);
 

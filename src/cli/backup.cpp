@@ -41,6 +41,10 @@ void run_action(Action action, std::string_view verb, const BackupArguments& arg
   fmt::print("{} {} blobs ({:.1f} MB). The backup ends at snapshot {} and topology version {}.\n", verb,
              summary.blob_count, static_cast<double>(summary.byte_count) / 1e6,
              get_commit_head(checkpoint).record.snapshot_id(), get_topology_head(checkpoint).record.version());
+  if (summary.accepted_loss_count > 0) {
+    fmt::print(stderr, "warning: the backup lacks {} blobs whose loss an operator has accepted\n",
+               summary.accepted_loss_count);
+  }
   if (summary.missing_blobs.blob_count > 0) {
     fmt::print(stderr, "warning: {}\n", summary.missing_blobs.format_message());
   }

@@ -9,14 +9,6 @@
 
 namespace gridse::protocol {
 
-SnapshotRange parse_accepted_loss(const KeyValue& entry) {
-  const std::string ids = entry.key.substr(std::string_view(kAcceptedLossKeyPrefix).size());
-  SnapshotRange range;
-  range.set_first_snapshot_id(std::stoll(ids));
-  range.set_last_snapshot_id(std::stoll(ids.substr(ids.find('-') + 1)));
-  return range;
-}
-
 std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const ClusterDescription& cluster) const {
   if (!placement) {
     return std::nullopt;

@@ -7,13 +7,10 @@
 
 #include "cluster/schema/node_report.pb.h"
 #include "reader/log_follower.h"
+#include "records/accepted_loss.h"
 #include "records/aggregates.pb.h"
 
 namespace gridse::protocol {
-
-// Followed by the first snapshot ID of a range, "-" and the last. The value is empty.
-inline constexpr const char* kAcceptedLossKeyPrefix = "gridse/accepted-loss/";
-SnapshotRange parse_accepted_loss(const KeyValue& entry);
 
 enum class ProbeScope : std::uint8_t {
   // Takes the nodes' state from their last reports to the coordinators, and leaves ClusterStatus::stores empty.

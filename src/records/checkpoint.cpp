@@ -5,14 +5,17 @@
 
 #include "cluster/log_keys.h"
 #include "cluster/transaction.h"
+#include "records/accepted_loss.h"
 #include "records/aggregate_keys.h"
 #include "records/frozen_keys.h"
+#include "records/point_map_keys.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr std::array kKeyPrefixes = {kAggregateKeyPrefix, "gridse/alarms",   kCalibrationKey,   "gridse/commit/",
-                                     kFrozenKeyPrefix,    "gridse/request/", "gridse/topology/"};
+constexpr std::array kKeyPrefixes = {kAcceptedLossKeyPrefix, kAggregateKeyPrefix, "gridse/alarms",
+                                     kCalibrationKey,        "gridse/commit/",    kFrozenKeyPrefix,
+                                     kPointMapKeyPrefix,     "gridse/request/",   "gridse/topology/"};
 // Below etcd's limits of 128 operations and 1.5 MB.
 constexpr std::size_t kMaxBatchOperations = 100;
 constexpr std::size_t kMaxBatchBytes = std::size_t{256} << 10;

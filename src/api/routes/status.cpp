@@ -292,6 +292,7 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   if (const std::optional<std::string> warning = find_unidentified_warning(services, status)) {
     warnings.push_back(*warning);
   }
+  std::ranges::move(list_past_loss_warnings(status), std::back_inserter(warnings));
   if (!has_publication_stopped(status)) {
     std::ranges::move(list_stalled_tasks(status), std::back_inserter(warnings));
   }

@@ -51,27 +51,59 @@ def extract_fixture(tmp_path):
         archive.extractall(tmp_path)
 
 
+def back_up_and_expire(cluster, run_gridse):
+    """Return the path of the fixture's last estimate, the backup's last estimate, and its IDs that no aggregate has."""
+    access = ("--cluster", cluster.cluster_file)
+
+    def publish_snapshots():
+        run_gridse("replay", *access, *PRESET, "--snapshots=6", "--deadline-ms=7000", check=False)
+        return cluster.read_estimate("latest").json()["snapshot_id"]
+
+    def read_complete_time_ms():
+        return cluster.exchange_json("GET", "/v1/aggregates?from=0&to=0")["complete_time_ms"]
+
+    old_id = cluster.read_estimate("latest").json()["snapshot_id"]
+    old_path = f"/v1/estimates/{old_id}"
+    wait_until(lambda: publish_snapshots() > old_id, "a new estimate is published")
+    wait_until(lambda: read_complete_time_ms() > old_id, "the fixture's estimates are aggregated")
+    expected = cluster.read_estimate("latest")
+    run_gridse("backup", "create", cluster.directory / "backup", *access)
+    last_id = expected.json()["snapshot_id"]
+    first_id = max(read_complete_time_ms(), last_id - 500)
+    restart_with_retention(cluster, retention_s=1)
+    wait_until(
+        lambda: publish_snapshots() > last_id and cluster.send_request("GET", old_path).status_code == 410,
+        "the fixture's estimates have expired",
+    )
+    return old_path, expected, range(first_id, last_id + 1, 100)
+
+
+def test_disk_without_free_space_is_freed_of_aggregated_estimates_only(gridse_binary, run_gridse, tmp_path):
+    old_segments = [path.name for path in tmp_path.glob("backup/store/*/[1-9]*.blobs")]
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        old_path, expected, unaggregated_ids = back_up_and_expire(cluster, run_gridse)
+
+        def has_last_estimate_expired():
+            access = ("--cluster", cluster.cluster_file)
+            run_gridse("replay", *access, *PRESET, "--snapshots=6", "--deadline-ms=7000", check=False)
+            return cluster.send_request("GET", f"/v1/estimates/{expected.json()['snapshot_id']}").status_code == 410
+
+        wait_until(has_last_estimate_expired, "all estimates of the backup have expired")
+        assert "o space" in create_backup_on_full_disk(cluster, 0, tmp_path / "failed").stderr
+    assert not (tmp_path / "failed/store/blobs-v3" / min(old_segments)).exists()
+    run_gridse("backup", "verify", tmp_path / "failed")
+
+    (tmp_path / "restored").mkdir()
+    (tmp_path / "input.json").rename(tmp_path / "restored/input.json")
+    with run_cluster(gridse_binary, tmp_path / "restored", tmp_path / "failed") as restored:
+        wait_until(lambda: restored.send_request("GET", old_path).status_code == 410, "the deleted ones have expired")
+        for snapshot_id in unaggregated_ids:
+            assert restored.send_request("GET", f"/v1/estimates/{snapshot_id}").status_code == 200
+
+
 def test_shorter_retention_frees_a_full_backup_disk(gridse_binary, run_gridse, tmp_path):
     with run_cluster(gridse_binary, tmp_path) as cluster:
-        access = ("--cluster", cluster.cluster_file)
-
-        def publish_snapshots():
-            run_gridse("replay", *access, *PRESET, "--snapshots=6", "--deadline-ms=7000", check=False)
-            return cluster.read_estimate("latest").json()["snapshot_id"]
-
-        old_id = cluster.read_estimate("latest").json()["snapshot_id"]
-        old_path = f"/v1/estimates/{old_id}"
-        wait_until(lambda: publish_snapshots() > old_id, "a new estimate is published")
-        expected = cluster.read_estimate("latest")
-        run_gridse("backup", "create", tmp_path / "backup", *access)
-        restart_with_retention(cluster, retention_s=1)
-        wait_until(
-            lambda: (
-                publish_snapshots() > expected.json()["snapshot_id"]
-                and cluster.send_request("GET", old_path).status_code == 410
-            ),
-            "the fixture's estimates have expired",
-        )
+        old_path, expected, _ = back_up_and_expire(cluster, run_gridse)
         completed = create_backup_on_full_disk(cluster, RESERVED_BYTES, tmp_path / "completed")
         assert completed.returncode == 0, completed.stderr
         assert "has no space" in create_backup_on_full_disk(cluster, RESERVED_BYTES // 10, tmp_path / "failed").stderr

@@ -281,6 +281,17 @@ TEST(RedundancyTest, LostEstimatesAreAProblemUntilAnOperatorAcceptsIt) {
   EXPECT_THAT(service.wait_until_healthy().at("warnings").dump(), HasSubstr("has accepted their loss"));
 }
 
+TEST(RedundancyTest, AcceptedLossIsNamedAlthoughNothingIsUnreadable) {
+  SiteCluster service({"ABW"});
+  const std::vector<SnapshotId> ids = publish_without_third_store(service);
+  service.start_machines({"2"});
+  const std::string path = fmt::format("/v1/status/accepted-losses?from={}&to={}", ids.front(), ids.back());
+  ASSERT_EQ(service.post_body(path, "").status, 200);
+  const auto status = service.wait_until_healthy();
+  EXPECT_THAT(status.at("unreadable_estimates"), testing::IsEmpty());
+  EXPECT_THAT(status.at("warnings").dump(), HasSubstr(fmt::format("(snapshots {} to {})", ids.front(), ids.back())));
+}
+
 TEST(RedundancyTest, EstimatesOfOneStoppedStoreAreAProblemUntilItReturns) {
   SiteCluster service({"ABW"});
   const std::vector<SnapshotId> ids = publish_without_third_store(service);

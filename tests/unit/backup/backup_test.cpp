@@ -4,6 +4,10 @@
 #include "backup/backup_directory.h"
 #include "cluster/log_keys.h"
 #include "common/file_io.h"
+#include "records/accepted_loss.h"
+#include "records/aggregate_keys.h"
+#include "records/aggregates.pb.h"
+#include "records/point_map_keys.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
 #include "support/temporary_directory.h"
@@ -48,6 +52,24 @@ class FakeSource final : public BackupSource {
       add_entry(archives_, kCommitLog.get_archive_key(snapshot_id),
                 archive_record("ArchiveRecord", archive_record("CommitRecord", encode_record(head_))));
     }
+  }
+
+  // Returns the block's only bucket.
+  BlobReference add_aggregate_block(std::int64_t first_ms, std::int64_t last_ms) {
+    constexpr SnapshotId kExpiryId = 1000 * kHourMs;
+    protocol::AggregateIndex index;
+    *index.add_buckets()->mutable_rows() = store_blob("rows", kExpiryId);
+    protocol::AggregateState state;
+    protocol::AggregateBlock& block = *state.mutable_merged()->add_blocks();
+    block.set_first_start_ms(first_ms);
+    block.set_last_start_ms(last_ms);
+    *block.mutable_index() = store_blob(encode_record(index), kExpiryId);
+    add_entry(archives_, protocol::format_aggregate_key(protocol::kAggregateStatePrefix, 0), encode_record(state));
+    return index.buckets(0).rows();
+  }
+
+  void accept_loss(SnapshotId first_id, SnapshotId last_id) {
+    add_entry(archives_, fmt::format("{}{}-{}", protocol::kAcceptedLossKeyPrefix, first_id, last_id), "");
   }
 
   // Returns a function that reverts the log to its present state, as a restore does.
@@ -221,6 +243,66 @@ TEST_F(BackupTest, CopiesEverythingBesideAnUnavailableBlobAndThatBlobLater) {
   source_.is_unavailable = [](const BlobReference&) { return false; };
   EXPECT_EQ(update_backup(), 1);
   EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+}
+
+TEST_F(BackupTest, AcceptedLossOfAnEstimateFailsNoRunAndItsBlobIsCopiedIfItReturns) {
+  source_.is_unavailable = is_first_inputs_blob;
+  source_.accept_loss(2 * kHourMs, 3 * kHourMs);
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  source_.accept_loss(kHourMs, kHourMs);
+  EXPECT_EQ(update_backup(), 0);
+  EXPECT_EQ(BackupDirectory(directory_.get_path()).verify_backup().accepted_loss_count, 1);
+  EXPECT_EQ(count_missing_blobs(), 0);
+  source_.is_unavailable = [](const BlobReference&) { return false; };
+  EXPECT_EQ(update_backup(), 1);
+}
+
+TEST_F(BackupTest, AcceptedLossOfAggregatesMustIncludeTheirBlock) {
+  source_.is_unavailable = [bucket = source_.add_aggregate_block(100, 200)](const BlobReference& reference) {
+    return reference.digest() == bucket.digest();
+  };
+  source_.accept_loss(100, 150);
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+  source_.accept_loss(100, 200);
+  for (const bool should_verify : {false, true}) {
+    EXPECT_EQ(update_backup(should_verify), 0);
+    EXPECT_EQ(BackupDirectory(directory_.get_path()).verify_backup().accepted_loss_count, 1);
+  }
+}
+
+TEST_F(BackupTest, AcceptedLossExcusesNoDamageOfTheBackup) {
+  source_.accept_loss(0, 3 * kHourMs);
+  update_backup();
+  for (const auto& [path, state] : read_files()) {
+    if (path.stem() == std::to_string(kHourMs)) fs::remove(path);
+  }
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+}
+
+TEST_F(BackupTest, ExpiryMarkerOfAnInterruptedRunAppliesUntilTheNextCheckpoint) {
+  update_backup();
+  const fs::path marker = directory_.get_path() / fmt::format("expired-before.{}", 2 * kHourMs);
+  write_file_atomically(marker, "");
+  EXPECT_EQ(get_first_retained_id(BackupDirectory(directory_.get_path()).load_checkpoint()), 2 * kHourMs);
+  source_.expire_snapshots_before(2 * kHourMs);
+  update_backup();
+  EXPECT_FALSE(fs::exists(marker));
+}
+
+TEST_F(BackupTest, RestoreKeepsAcceptedLossesAndThePointMapsModels) {
+  protocol::Simulation simulation;
+  protocol::SimulatedNode& node = simulation.start_node("gateway");
+  source_.accept_loss(kHourMs, kHourMs);
+  Checkpoint checkpoint = source_.read_checkpoint({});
+  add_entry(checkpoint, std::string(protocol::kPointMapKeyPrefix) + "00", "1");
+  restore_checkpoint(node, checkpoint);
+  simulation.run_for(std::chrono::seconds(10));
+  const auto restored = protocol::read_checkpoint(node);
+  simulation.run_for(std::chrono::seconds(10));
+  for (const char* prefix : {protocol::kAcceptedLossKeyPrefix, protocol::kPointMapKeyPrefix}) {
+    EXPECT_EQ(list_entries(restored.get_value(), prefix).size(), 1);
+  }
 }
 
 TEST_F(BackupTest, InterruptionDoesNotHideAnUnavailableBlob) {
