@@ -4,12 +4,14 @@
 
 #include "cluster/placement/separation.h"
 #include "cluster/record_codec.h"
+#include "cluster/transaction.h"
 #include "common/compression.h"
 #include "common/file_io.h"
 #include "grid/network_json.h"
 #include "net/tls_loader.h"
 #include "reader/lost_versions_error.h"
 #include "reader/reader.h"
+#include "records/point_map_keys.h"
 #include "telemetry/points/row_parser.h"
 
 namespace gridse::telemetry {
@@ -140,7 +142,7 @@ Future<Binding> bind_files(protocol::Reader& reader, const Binding& files, const
 
 // A gateway's own files name no model. One that was activated after their last edit may have renumbered their IDs, so
 // the one before it is tried first.
-Future<Binding> bind_local_files(protocol::Reader& reader, const Binding& files, const TopologyRecord& head) {
+Future<Binding> bind_by_modification_time(protocol::Reader& reader, const Binding& files, const TopologyRecord& head) {
   const auto bind_to_head = [&reader, files, head](const auto&...) {
     return bind_files(reader, files, head, head.version());
   };
@@ -154,6 +156,72 @@ Future<Binding> bind_local_files(protocol::Reader& reader, const Binding& files,
         if (base->network_digest() == head.network_digest()) return bind_to_head();
         return protocol::catch_error<InputError>(bind_files(reader, files, head, base->version()), bind_to_head);
       });
+}
+
+std::string get_point_map_key(const TelemetryInput& input) {
+  return protocol::kPointMapKeyPrefix + encode_hex(compute_digest(input.point_map_csv));
+}
+
+// Returns the model version that a gateway has recorded for its own point map, if that was equal to the one of `input`.
+Future<std::optional<std::int64_t>> read_base_version(protocol::Reader& reader, const TelemetryInput& input) {
+  return run_transaction(reader.environment, {.on_success = {protocol::RangeOperation{get_point_map_key(input)}}})
+      .then([](const protocol::TransactionResult& result) {
+        const std::vector<protocol::KeyValue>& entries = result.ranges.at(0);
+        return entries.empty() ? std::nullopt : std::optional<std::int64_t>(std::stoll(entries.front().value));
+      });
+}
+
+// A copy of the point map has a later modification time, so only the first binding in the cluster uses that time.
+Future<Binding> bind_local_files(protocol::Reader& reader, const Binding& files, const TopologyRecord& head) {
+  const auto record_base_version = [&reader, files, head](const Binding& binding) {
+    const std::string key = get_point_map_key(*files.input);
+    return run_transaction(reader.environment,
+                           {.comparisons = {{key, 0}},
+                            .on_success = {protocol::PutOperation{key, std::to_string(binding.base_version)}},
+                            .on_failure = {protocol::RangeOperation{key}}})
+        .then([&reader, files, head, binding](const protocol::TransactionResult& result) {
+          const std::int64_t version =
+              result.succeeded ? binding.base_version : std::stoll(result.ranges.at(0).at(0).value);
+          return version == binding.base_version ? Future(binding) : bind_files(reader, files, head, version);
+        });
+  };
+  return read_base_version(reader, *files.input).then([=, &reader](std::optional<std::int64_t> version) {
+    return version ? bind_files(reader, files, head, *version)
+                   : bind_by_modification_time(reader, files, head).then(record_base_version);
+  });
+}
+
+// Returns the version as of which the cluster has read the IDs of the point map of `input`, if it knows that map.
+Future<std::optional<std::int64_t>> find_known_version(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                                       const TopologyRecord& head) {
+  if (!head.has_telemetry_files()) return read_base_version(reader, *input);
+  const Future<bool> is_active_map =
+      load_activated_files(reader, head).then([&reader, input](const protocol::TelemetryFiles& files) {
+        return reader.bulk_tasks.run_task(
+            [files, input] { return decompress_content(files.compressed_point_map()) == input->point_map_csv; });
+      });
+  // An activation must be able to replace files that a restore has lost.
+  return protocol::catch_error<protocol::MissingBlobError>(is_active_map, [](const auto&) { return false; })
+      .then([&reader, input, version = head.telemetry_version()](bool is_active) {
+        return is_active ? Future(std::optional<std::int64_t>(version)) : read_base_version(reader, *input);
+      });
+}
+
+// `followed` may lack rows of `proposed`.
+void check_same_elements(const PointMap& followed, const PointMap& proposed) {
+  std::map<std::size_t, const Point*> followed_rows;
+  for (const Point& point : followed.points) followed_rows[point.row_number] = &point;
+  for (const Point& point : proposed.points) {
+    const auto row = followed_rows.find(point.row_number);
+    if (row != followed_rows.end() && (row->second->element_id != point.element_id ||
+                                       !std::ranges::equal(row->second->attributes, point.attributes, {},
+                                                           &SwitchAttribute::index, &SwitchAttribute::index))) {
+      throw InputError(
+          "the point map is unchanged, but a later model has renumbered or reversed the element of row {}, whose ID is "
+          "now {}. Write the active model's IDs and ends into the map. If it already has those, add a comment to it",
+          point.row_number, row->second->element_id);
+    }
+  }
 }
 
 }  // namespace
@@ -211,6 +279,22 @@ Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader, 
     return protocol::decode_record<protocol::TelemetryFiles>(*contents.front());
   };
   return read_and_decode_blobs(reader.blobs, reader.bulk_tasks, {record.telemetry_files()}, decode_files);
+}
+
+Future<std::monostate> check_point_map_is_current(protocol::Reader& reader, const TelemetryInputPointer& input,
+                                                  const TopologyRecord& head) {
+  return find_known_version(reader, input, head).then([=, &reader](std::optional<std::int64_t> version) {
+    if (!version || *version >= head.model_version()) return Future(std::monostate());
+    const Binding files{.input = input};
+    return bind_files(reader, files, head, *version).then([=, &reader](const Binding& followed) {
+      return bind_files(reader, files, head, head.version()).then([&reader, followed](const Binding& proposed) {
+        return reader.bulk_tasks.run_task([followed, proposed] {
+          check_same_elements(followed.model->map, proposed.model->map);
+          return std::monostate();
+        });
+      });
+    });
+  });
 }
 
 Future<Binding> load_binding(protocol::Reader& reader, const std::filesystem::path& local_path,

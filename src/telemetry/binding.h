@@ -49,10 +49,17 @@ bool has_ignored_point_map(const TelemetryInput& activated, const std::filesyste
 protocol::Future<protocol::TelemetryFiles> load_activated_files(protocol::Reader& reader,
                                                                 const protocol::TopologyRecord& record);
 
+// Fails with InputError if the cluster has read the same point map for an earlier model, and a row has since followed
+// its element to another ID or end. An activation would silently give that row to another element.
+protocol::Future<std::monostate> check_point_map_is_current(protocol::Reader& reader,
+                                                            const TelemetryInputPointer& input,
+                                                            const protocol::TopologyRecord& head);
+
 // Binds the files of `head`, which may be those of `running`. The rows' IDs refer to the newest model up to the files'
 // activation or modification that accepts them whole. If none does, it fails with the newest one's InputError. The
-// rows then follow their elements to the model of `head`, and those of removed elements are omitted. If that model
-// refuses another row, the files keep the earlier one, so that a changed sensor does not stop them.
+// cluster records that model for a gateway's own point map, so it also applies to each copy. The rows then follow their
+// elements to the model of `head`, and those of removed elements are omitted. If that model refuses another row, the
+// files keep the earlier one, so that a changed sensor does not stop them.
 protocol::Future<Binding> load_binding(protocol::Reader& reader, const std::filesystem::path& local_path,
                                        const protocol::TopologyRecord& head, const Binding& running);
 

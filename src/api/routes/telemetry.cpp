@@ -20,6 +20,7 @@ constexpr std::size_t kFilesSizeLimit = 64'000'000;
 struct ValidFiles {
   std::string record;  // an encoded TelemetryFiles
   Json summary;
+  telemetry::TelemetryInputPointer input;
 };
 
 telemetry::Telemetry& get_telemetry(Services& services) {
@@ -70,12 +71,14 @@ ValidFiles validate_files(const std::filesystem::path& local_path, const protoco
   protocol::TelemetryFiles files;
   files.set_config(telemetry::remove_credentials(telemetry::kTelemetryFileName, get_text("config")));
   files.set_compressed_point_map(compress_content(get_text("points")));
-  const telemetry::TelemetryModel model = build_valid_model(telemetry::decode_activated_files(files, local_path),
-                                                            grid::parse_network(*network_json), cluster);
+  const auto input =
+      std::make_shared<const telemetry::TelemetryInput>(telemetry::decode_activated_files(files, local_path));
+  const telemetry::TelemetryModel model = build_valid_model(*input, grid::parse_network(*network_json), cluster);
   return {protocol::encode_record(files),
           {{"source_count", model.config.sources.size()},
            {"point_count", model.map.points.size()},
-           {"warnings", list_map_warnings(model.map)}}};
+           {"warnings", list_map_warnings(model.map)}},
+          input};
 }
 
 Future<Json> activate_files(Services& services, const protocol::TopologyChangeRequest& change,
@@ -111,6 +114,11 @@ Future<net::HttpResponse> post_files(Services& services, const Request& request)
     return reader.networks.load_model(head)
         .then([&reader, validate](const net::SharedBytes& json) {
           return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
+        })
+        .then([&reader, head](const ValidFiles& files) {
+          return telemetry::check_point_map_is_current(reader, files.input, head).then([files](std::monostate) {
+            return files;
+          });
         })
         .then([&services, change](const ValidFiles& files) {
           return change ? activate_files(services, *change, files) : Future(files.summary);
