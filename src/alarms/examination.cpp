@@ -351,11 +351,12 @@ bool has_voltage_level_recovered(ElementSolver& earlier, ElementSolver& later, c
 }
 
 bool reads_other_phase(const grid::ZonePlan& zone, const grid::PlanSensor& sensor, Kind kind) {
-  if (!zone.couplings || !get_phase(kind) || sensor.kind != grid::SensorKind::kVoltage) {
+  const std::optional<int> phase = get_phase(kind);
+  if (!zone.couplings || !phase || sensor.kind != grid::SensorKind::kVoltage) {
     return false;
   }
-  const std::optional<int> phase = find_measured_phase(zone, sensor);
-  return phase && phase != get_phase(kind);
+  const auto phases = find_measured_phases(zone, sensor).phases;
+  return phases.any() && !phases.test(*phase);
 }
 
 bool has_wrong_state(const calibration::PublishedFeeder& feeder) {

@@ -126,10 +126,19 @@ void observe_reading(const grid::ZonePlan& plan, const grid::PlanSensor& sensor,
   if (sensor.kind == grid::SensorKind::kVoltage) {
     const grid::PlanNode& node = plan.nodes[sensor.object];
     const VoltageLevel& level = get_voltage_level(settings, node.u_rated);
-    if (const std::optional<int> phase = plan.couplings ? find_measured_phase(plan, sensor) : std::nullopt;
-        phase || !plan.couplings) {
-      add_reading(add_phase(UNDERVOLTAGE, phase), node.id, 1, level.low_pu());
-      add_reading(add_phase(OVERVOLTAGE, phase), node.id, 1, level.high_pu());
+    const auto add_voltage = [&](std::optional<int> phase, double unit) {
+      add_reading(add_phase(UNDERVOLTAGE, phase), node.id, unit, level.low_pu());
+      add_reading(add_phase(OVERVOLTAGE, phase), node.id, unit, level.high_pu());
+    };
+    if (!plan.couplings) {
+      add_voltage(std::nullopt, 1);
+      return;
+    }
+    const auto [phases, rated_reading] = find_measured_phases(plan, sensor);
+    for (int phase = 0; phase < static_cast<int>(phases.size()); ++phase) {
+      if (phases.test(phase)) {
+        add_voltage(phase, rated_reading);
+      }
     }
   } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; branch.rating) {
     add_reading(OVERLOAD, branch.id, estimation::convert_rating(branch), settings.loading_limit());

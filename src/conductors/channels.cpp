@@ -1,8 +1,10 @@
 // Expands the sensors of a zone.
 
+#include <numbers>
 #include <numeric>
 
 #include "conductors/zone_draft.h"
+#include "grid/center_tap.h"
 
 namespace gridse::conductors {
 namespace {
@@ -13,6 +15,12 @@ using grid::SensorKind;
 // one that the mean voltage and the positive sequence give.
 constexpr double kPhasePowerSpread = 0.3;
 constexpr double kTotalFlowSpread = 0.01;
+// The currents of a two-phase lateral are 120 degrees apart with loads to ground, and 180 with loads between its
+// phases. Each is turned by 15 degrees for the middle, which gives from cos(15 degrees) to 1 times their mean
+// magnitude.
+constexpr double kLateralRotation = std::numbers::pi / 12;
+constexpr double kLateralCurrentGain = 1.017;
+constexpr double kLateralCurrentSpread = 0.02;
 
 class SensorExpander {
  public:
@@ -138,13 +146,28 @@ class SensorExpander {
     Entry mean{channels_[0].object,
                {.phase = channels_[0].channel.phase, .scale = is_power ? grid::kPhaseCount / count : 1}};
     const Complex first_voltage = draft_.compute_no_load_voltage(channels_[0].channel.voltage);
-    for (const auto& [object, channel] : channels_) {
-      const Complex ratio = is_power ? draft_.compute_no_load_voltage(channel.voltage) / first_voltage
-                                     : grid::get_phase_rotation(channel.phase);
+    const auto get_conductor = [&](const Entry& entry) {
+      return draft_.couplings.conductors[entry.channel.voltage[0].index];
+    };
+    const bool is_pair = !is_power && channels_.size() == 2;
+    const bool is_center_tap =
+        is_pair && grid::are_opposite_phases(get_conductor(channels_[0]), get_conductor(channels_[1]));
+    const bool is_lateral_current = is_pair && !is_center_tap && sensor_.kind != SensorKind::kVoltage;
+    for (std::size_t index = 0; const auto& [object, channel] : channels_) {
+      const Complex other_rotation = grid::get_phase_rotation(channels_[index == 0 && is_pair ? 1 : 0].channel.phase);
+      Complex ratio = is_power ? draft_.compute_no_load_voltage(channel.voltage) / first_voltage
+                               : grid::get_phase_rotation(channel.phase);
+      if (is_center_tap && index == 1) ratio = -other_rotation;
       mean.channel.voltage.push_back({channel.voltage[0].index, 1.0 / ratio / count});
+      if (is_lateral_current) {
+        ratio *= std::polar(kLateralCurrentGain, std::copysign(kLateralRotation, (ratio / other_rotation).imag()));
+      }
       for (const grid::PlanTerm& pin : channel.pins) mean.channel.pins.push_back({pin.index, std::conj(ratio) / count});
+      ++index;
     }
-    if (sensor_.kind != SensorKind::kVoltage && count > 1) mean.channel.spread = kTotalFlowSpread;
+    if (sensor_.kind != SensorKind::kVoltage && count > 1) {
+      mean.channel.spread = is_lateral_current ? kLateralCurrentSpread : kTotalFlowSpread;
+    }
     channels_ = {mean};
   }
 

@@ -85,6 +85,38 @@ def test_symmetric_sensors_measure_the_positive_sequence_and_the_total(phase_cas
     assert estimate.errors[estimate.has_value].max() < 1e-4
 
 
+def test_symmetric_voltmeter_at_a_center_tap_measures_both_halves(phase_case, model, measured):
+    network, truth = measured
+    node = index_elements(truth)[model.get_id("house")]
+    voltage = SQRT3 * np.mean(node["u"][:2])
+    network["data"]["sym_voltage_sensor"] = [
+        {"id": 1, "measured_object": node["id"], "u_measured": voltage, "u_sigma": 0.2}
+    ]
+    assert_fits(phase_case.estimate_network(network, truth), 1, "u_residual", 0.05)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "Line.triplex",
+        "Line.lateral",
+        pytest.param("Line.cable", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K540")),
+    ],
+)
+def test_symmetric_ammeter_measures_the_mean_of_its_wires(phase_case, model, measured, name):
+    network, _ = measured
+    model.get_element("Capacitor.single", network)["status"] = 0
+    truth = phase_case.solve_power_flow(network)
+    set_exact_readings(network, truth)
+    line = index_elements(truth)[model.get_id(name)]
+    current = np.nanmean(np.array(line["i_from"], dtype=float))
+    network["data"]["sym_current_sensor"] = [
+        {"id": 1, "measured_object": line["id"], "measured_terminal_type": BRANCH_FROM, "angle_measurement_type": 0}
+        | {"i_measured": current, "i_sigma": current / 500, "i_angle_sigma": 0.01}
+    ]
+    assert_fits(phase_case.estimate_network(network, truth), 1, "i_residual", 0.02 * current)
+
+
 @pytest.mark.parametrize("angle_type", ["local", "global", "none"])
 def test_current_sensor_fits(phase_case, model, measured, angle_type):
     network, truth = measured
