@@ -5,7 +5,9 @@
 #include "common/disjoint_sets.h"
 #include "power_flow/complex_math.h"
 #include "power_flow/flows.h"
+#include "results/bus_values.h"
 #include "study/estimated_state.h"
+#include "study/model_errors.h"
 #include "study/shared_injections.h"
 
 namespace gridse::study {
@@ -162,6 +164,23 @@ void estimate_source_voltages(BaseCase& base) {
   }
 }
 
+// Constant powers permit several solutions, and the iteration finds only a stable one. The estimate can be another, as
+// in a deep sag or with generators that hold their voltage. A study would report the difference as a change.
+void withhold_diverged_buses(BaseCase& base) {
+  constexpr double kMaxDifferencePu = 0.002;
+  const std::optional<std::vector<Complex>> voltages = base.solver->find_voltages(base.inputs, kMaxIterationCount);
+  std::set<Index> nodes;
+  for (Index conductor = 0; voltages && conductor < base.buses.size(); ++conductor) {
+    estimation::BusEstimate& bus = base.buses[conductor];
+    if (base.circuit.is_energized[conductor] && results::has_magnitude(bus) &&
+        std::abs(power_flow::compute_magnitude((*voltages)[conductor]) - bus.u_pu) > kMaxDifferencePu) {
+      bus = {.status = estimation::BusStatus::kUnobservable, .reason = estimation::StatusReason::kDiverged};
+      nodes.insert(conductor / base.circuit.phase_count);
+    }
+  }
+  base.diverged_node_count = nodes.size();
+}
+
 }  // namespace
 
 BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index, std::span<const EstimatedZone> zones,
@@ -180,6 +199,10 @@ BaseCase build_base_case(grid::Network network, const grid::ElementIndex& index,
   merge_voltages(solved_voltages, base);
   complete_currents(solver, solved_voltages, base);
   estimate_source_voltages(base);
+  Circuit circuit = base.circuit;
+  add_model_errors(base, circuit);
+  base.solver = std::make_shared<const power_flow::Solver>(std::move(circuit));
+  withhold_diverged_buses(base);
   return base;
 }
 

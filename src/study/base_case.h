@@ -24,6 +24,11 @@ struct BaseCase {
   // Its sources and loads give the voltages and currents of `state`. A load that is not supplied has its specified
   // power, which may be NaN.
   power_flow::Inputs inputs;
+  // Of `circuit` with the model errors.
+  std::shared_ptr<const power_flow::Solver> solver;
+  // The nodes at which `solver` converges to another solution than the estimate. `buses` has no value for them.
+  Index diverged_node_count = 0;
+  std::map<Id, estimation::Suspicion> suspicions;  // by zone ID
   Priors priors;
   // By transformer ID: the estimated tap position minus the reported one, unless that is 0.
   std::map<Id, int> tap_offsets;

@@ -217,10 +217,7 @@ ErrorBars compute_error_bars(const BaseCase& base, const Update& update, const p
     bars.current_sigmas = bars.base_current_sigmas = std::vector<double>(base.circuit.ports.size());
     return bars;
   }
-  Circuit base_circuit = base.circuit;
-  add_model_errors(base, base_circuit);
-  const power_flow::Solver base_solver(std::move(base_circuit));
-  ErrorResponse before(base, base_solver, base.state, {});
+  ErrorResponse before(base, *base.solver, base.state, {});
   ErrorResponse after(base, solver, state, update.powers);
 
   SignGenerator generator;

@@ -82,6 +82,19 @@ void clear_backfed_phasors(BaseCase& base) {
     const power_flow::Port& port = base.circuit.ports[index];
     if (port.is_closed && std::ranges::any_of(port.conductors, is_backfed)) base.state.currents[index] = kUnknownPhasor;
   }
+  // The open end of a branch is a conductor that no plan has. Fixed at 0, it would ground the other end.
+  power_flow::visit_linear_elements(base.circuit, [&](grid::ElementLocation element) {
+    const std::span<const power_flow::Port> ports = base.circuit.get_ports(base.circuit.get_range(element));
+    const auto is_fed = [&](const power_flow::Port& port) { return std::ranges::any_of(port.conductors, is_backfed); };
+    if (std::ranges::none_of(ports, is_fed)) return;
+    for (const power_flow::Port& port : ports) {
+      for (const Index conductor : port.conductors) {
+        if (!port.is_closed && conductor != power_flow::kGroundIndex && conductor >= base.is_neutral.size()) {
+          base.state.voltages[conductor] = kUnknownPhasor;
+        }
+      }
+    }
+  });
 }
 
 // Returns the estimated tap positions minus the reported ones, by ID.
@@ -125,6 +138,7 @@ void add_currents(const EstimatedZone& zone, const grid::ElementIndex& index, Ba
 }
 
 void add_descriptions(const EstimatedZone& zone, const grid::ElementIndex& index, BaseCase& base) {
+  if (zone.result.suspicion) base.suspicions[zone.plan.id] = *zone.result.suspicion;
   for (const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
     const Index node_index = index.get_element(node.id).index;
     base.zone_ids[node_index] = zone.plan.id;

@@ -8,6 +8,7 @@
 #include "power_flow/complex_math.h"
 #include "power_flow/flows.h"
 #include "results/bus_values.h"
+#include "results/status_names.h"
 #include "study/model_errors.h"
 #include "study/source_frames.h"
 
@@ -31,7 +32,10 @@ void check_element(const BaseCase& base, const grid::ElementIndex& index, grid::
       for (Index conductor = first_conductor; conductor < first_conductor + base.circuit.phase_count; ++conductor) {
         if (!base.circuit.is_energized[conductor]) continue;
         if (!results::has_magnitude(base.buses[conductor])) {
-          throw StudyError(fmt::format("{}: the estimate has no voltage for its bus {}", name, node));
+          throw StudyError(fmt::format("{}: the estimate has no voltage for its bus {}{}", name, node,
+                                       base.buses[conductor].reason == estimation::StatusReason::kDiverged
+                                           ? " that a power flow reproduces"
+                                           : ""));
         }
         lacks_angle = lacks_angle || base.state.hides_angle[conductor];
       }
@@ -128,6 +132,45 @@ void add_power_assumptions(const BaseCase& base, const Update& update, const Cir
                  });
 }
 
+// Returns the suspect zones that have a changed element, or a voltage that the change moves.
+std::set<Id> list_affected_suspect_zones(const BaseCase& base, const grid::ElementIndex& index, const Update& update,
+                                         const StudyResult& result) {
+  constexpr double kMinChangePu = 0.001;
+  std::set<Id> zone_ids;
+  const auto add_node = [&](Index node) {
+    if (base.suspicions.contains(base.zone_ids[node])) zone_ids.insert(base.zone_ids[node]);
+  };
+  const auto add_terminals = [&](const auto& element) {
+    for (const Id node : grid::list_terminal_nodes(element)) add_node(index.get_element(node).index);
+  };
+  for (const grid::ElementChange& change : update.change) {
+    grid::visit_element(base.network, index.get_element(change.id), add_terminals);
+  }
+  for (const PowerChange& change : update.powers) grid::visit_element(base.network, change.element, add_terminals);
+  for (Index conductor = 0; conductor < base.buses.size(); ++conductor) {
+    if (std::abs(power_flow::compute_magnitude(result.state.voltages[conductor]) -
+                 power_flow::compute_magnitude(base.state.voltages[conductor])) > kMinChangePu) {
+      add_node(conductor / base.circuit.phase_count);
+    }
+  }
+  return zone_ids;
+}
+
+std::string describe_suspect_zones(const BaseCase& base, const std::set<Id>& zone_ids) {
+  constexpr std::size_t kListedZoneCount = 3;
+  std::vector<std::string> zones;
+  for (const Id id : zone_ids | std::views::take(kListedZoneCount)) {
+    const auto& [reason, element_id] = base.suspicions.at(id);
+    zones.push_back(fmt::format("zone {} ({}{})", id, results::get_reason_name(reason),
+                                element_id ? fmt::format(" of element {}", *element_id) : ""));
+  }
+  if (zone_ids.size() > zones.size()) zones.push_back(fmt::format("and {} more", zone_ids.size() - zones.size()));
+  return fmt::format(
+      "The change affects suspect zones: {}. The study assumes their reported states and estimated values, so it may "
+      "be wrong beyond its error bars.",
+      fmt::join(zones, ", "));
+}
+
 BusEstimate describe_bus(BusEstimate bus, bool was_energized, bool is_energized, Complex voltage, double sigma) {
   // As in an estimate, a backfed conductor has no value.
   if (!is_energized && power_flow::compute_magnitude(voltage) >= estimation::kDeadVoltage)
@@ -196,6 +239,15 @@ StudyResult run_study(const BaseCase& base, const grid::ElementIndex& index, con
   result.lost_load = sum_unsupplied_loads(base.network, base.circuit, result.circuit, base.state);
   result.restored_load = sum_unsupplied_loads(base.network, result.circuit, base.circuit, result.state);
   add_power_assumptions(base, update, result.circuit, result.assumptions);
+  if (const std::set<Id> zone_ids = list_affected_suspect_zones(base, index, update, result); !zone_ids.empty()) {
+    result.assumptions.push_back(describe_suspect_zones(base, zone_ids));
+  }
+  if (base.diverged_node_count > 0) {
+    result.assumptions.push_back(
+        fmt::format("{} buses have no value, because a power flow with constant powers does not reproduce their "
+                    "estimate, as in a deep sag or with generators that hold their voltage.",
+                    base.diverged_node_count));
+  }
   return result;
 }
 

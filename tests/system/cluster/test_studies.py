@@ -406,6 +406,54 @@ def test_doubted_tap_position_widens_the_error_bars_of_its_change(start_client, 
     assert study_busbar(undisputed) == (pytest.approx(1, rel=0.2), [])
 
 
+def test_study_names_the_suspect_zones_that_its_change_affects(start_client):
+    grid = StudiedPair(substation_count=1)
+    closing = {"line": [{"id": grid.spur, "from_status": 1}]}
+    grid.add_voltage_sensor(grid.spur_node)
+    _, client = start_client(grid.dataset)
+    estimate = publish_frame(
+        client, convert_to_frame(PowerFlow(apply_update(grid.dataset, closing)).simulate_readings())
+    )
+    zone_id = estimate.buses.zone_id[grid.spur_node]
+    assert estimate.zones.suspect[zone_id]
+
+    assumptions = client.run_study(closing, estimate.snapshot_id).assumptions
+
+    assert f"zone {zone_id} (switch_state" in assumptions[-1]
+    assert client.run_study({}, estimate.snapshot_id).assumptions == []
+
+
+def test_study_withholds_buses_whose_power_flow_has_another_solution(start_client):
+    builder = NetworkBuilder()
+    busbar, sagged, healthy = (builder.add_node() for _ in range(3))
+    builder.add_source(busbar, u_ref=1)
+    u_rated = builder.dataset["node"][0]["u_rated"]
+    resistance, sag_pu = 100, 0.4
+    for node in sagged, healthy:
+        builder.add_line(busbar, node, r1=resistance, x1=0.1, c1=0)
+    # A constant power has two voltages, whose sum is the source's.
+    power = sag_pu * (1 - sag_pu) * u_rated**2 / resistance
+    builder.add_power_sensor(builder.add_load(sagged, power), power / 1e3)
+    for node in busbar, sagged, sagged, healthy:
+        builder.add_voltage_sensor(node)
+    _, client = start_client(builder.dataset)
+    voltmeter_ids, (wattmeter_id,) = (
+        [sensor["id"] for sensor in builder.dataset[f"sym_{name}_sensor"]] for name in ("voltage", "power")
+    )
+    frame = {
+        "sym_voltage_sensor": {"id": voltmeter_ids, "u_measured": u_rated * np.array([1, sag_pu, sag_pu, 1])},
+        "sym_power_sensor": {"id": [wattmeter_id], "p_measured": [power], "q_measured": [0]},
+    }
+    estimate = publish_frame(client, frame)
+    assert estimate.buses.u_pu[sagged] == pytest.approx(sag_pu, abs=0.03)
+
+    study = client.run_study({}, estimate.snapshot_id)
+
+    assert study.buses.status[sagged] == "unobservable"
+    assert study.buses.u_pu[healthy] == pytest.approx(estimate.buses.u_pu[healthy], abs=0.002)
+    assert "does not reproduce their estimate" in study.assumptions[-1]
+
+
 FUSED_FEEDER = """
 clear
 new circuit.sample basekv=12.47 pu=1.02
@@ -425,13 +473,17 @@ new load.low bus1=low phases=3 conn=wye kv=0.48 kw=1200 kvar=400
 """
 
 
-@pytest.mark.parametrize("backfeed", [DELTA_LOAD, DELTA_COILS], ids=["load", "coils"])
+@pytest.mark.parametrize(
+    ("backfeed", "ends"),
+    [(DELTA_LOAD, ("from", "to")), (DELTA_COILS, ("from", "to")), (DELTA_LOAD, ("from",))],
+    ids=["load", "coils", "one_open_end"],
+)
 def test_study_starts_from_an_estimate_with_a_backfed_phase(
-    run_gridse, gridse_binary, start_cluster, tmp_path, backfeed
+    run_gridse, gridse_binary, start_cluster, tmp_path, backfeed, ends
 ):
     model = import_model(gridse_binary, write_circuit(tmp_path, FUSED_FEEDER + backfeed + BASES), tmp_path)
     opening, closing = (
-        {"asym_line": [{"id": model.get_id("Line.a"), "from_status": status, "to_status": status}]} for status in (0, 1)
+        {"asym_line": [{"id": model.get_id("Line.a")} | {f"{end}_status": status for end in ends}]} for status in (0, 1)
     )
     document = json.loads(model.path.read_text())
     (tmp_path / "open.json").write_text(json.dumps(document | {"data": apply_update(document["data"], opening)}))
