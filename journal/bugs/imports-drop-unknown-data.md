@@ -17,6 +17,6 @@
 | Phase-shifting and second tap changers | Ignored | Refused away from neutral, and listed at neutral |
 | A delta generator; `Dyn` with a shift of 0 | Only loads were wired; the shift was passed on | Wired; the shift becomes 30°, with a note |
 
-**Not done.** The comparison still uses the translation, even if a file has `SvVoltage`. `neutralU` is only listed, since OpenDSS writes the regulator's base voltage there.
+**Not done.** `neutralU` is only listed, since OpenDSS writes the regulator's base voltage there.
 
 **Tests.** `test_import_cim.py`, `test_import_opendss.py` and `test_import_pandapower.py`.

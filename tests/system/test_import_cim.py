@@ -119,11 +119,25 @@ def disconnect_tertiary(root):
     set_attribute(*find_objects(root, "Terminal", "service_T3"), "ACDCTerminal.connected", "false")
 
 
+def add_state(root, kind, role, owner, **values):
+    state = ElementTree.SubElement(root, CIM + kind, {f"{RDF}about": f"urn:uuid:state{len(root)}"})
+    ElementTree.SubElement(state, f"{CIM}{kind}.{role}", {f"{RDF}resource": owner.get(f"{RDF}about")})
+    for name, value in values.items():
+        set_attribute(state, f"{kind}.{name}", str(value))
+
+
+def add_solved_states(root):
+    add_state(root, "SvSwitch", "Switch", *find_objects(root, "LoadBreakSwitch", "tie"), open="false")
+    (capacitor,) = find_objects(root, "LinearShuntCompensator", "bank")
+    add_state(root, "SvStatus", "ConductingEquipment", capacitor, inService="false")
+
+
 @pytest.mark.parametrize(
     ("edit_model", "commands"),
     [
         (invert_associations, []),
         (make_breaker_normally_open, []),
+        (add_solved_states, ["solve", "set controlmode=off", "close line.tie 2", "disable capacitor.bank"]),
         (switch_capacitor_phase_off, ["solve", "set controlmode=off", "capacitor.single.states=[0]"]),
         (disconnect_tertiary, ["solve", "set controlmode=off", "open transformer.service 3"]),
     ],
@@ -150,6 +164,22 @@ new generator.turbine bus1=mill conn=delta kv=0.48 kw=300 kvar=50
     assert elements["heater"]["p_specified"] == [None, None, pytest.approx(8e5, rel=1e-3)]
     assert elements["dryer"]["p_specified"] == [pytest.approx(6e3, rel=1e-3), None, None]
     assert elements["turbine"]["p_specified"] == pytest.approx([1e5] * 3, rel=1e-3)
+
+
+@pytest.mark.parametrize("is_misread", [False, True])
+def test_comparison_uses_the_solution_in_the_file(gridse_binary, exported_feeder, tmp_path, is_misread):
+    master, xml = exported_feeder
+
+    def add_solution(root):
+        nodes = {own.findtext(f"{CIM}IdentifiedObject.name"): own for own in find_objects(root, "TopologicalNode")}
+        for (bus, conductor), (voltage, _) in solve_circuit(master).items():
+            add_state(root, "SvVoltage", "TopologicalNode", nodes[bus], phase="ABC"[conductor - 1], v=abs(voltage))
+        if is_misread:
+            set_attribute(*find_objects(root, "ACLineSegment", "trunk"), "Conductor.length", "5000")
+
+    stdout = import_model(gridse_binary, write_edited_model(xml, tmp_path, add_solution), tmp_path).stdout
+    assert f"{'warning: the' if is_misread else 'The'} power flow differs from the file's SvVoltage" in stdout
+    assert "differs from that of its translation" in import_model(gridse_binary, xml, tmp_path).stdout
 
 
 def test_unused_attribute_is_listed(gridse_binary, exported_feeder, tmp_path):

@@ -14,6 +14,7 @@ from gridse.importer.cim_appliances import (
 from gridse.importer.cim_lines import add_line, add_switch
 from gridse.importer.cim_model import CimObject, read_objects
 from gridse.importer.cim_script import ALL_PHASES, Script, format_properties, split_phase_code
+from gridse.importer.cim_solution import set_source_solution
 from gridse.importer.cim_transformers import add_transformer
 from gridse.importer.network import Identity, ModelError, Network
 from gridse.importer.opendss import convert_circuit
@@ -57,6 +58,7 @@ def import_cim(path: Path) -> Network:
         lambda name: script.identities.get(name.lower(), Identity(name, name)),
     )
     _add_coordinates(terminals, network)
+    set_source_solution(objects, network)
     network.notes.pop("Dropped RegControl", None)
     _add_unread_data(objects, network)
     if generators:

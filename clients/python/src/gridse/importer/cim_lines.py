@@ -40,12 +40,21 @@ def add_switch(script: Script, switch: CimObject) -> None:
     poles = switch.list_referrers("SwitchPhase")
     ends = [[get_conductor(pole, side) for pole in poles] or list(ALL_PHASES) for side in ("phaseSide1", "phaseSide2")]
     name = _add_line(script, switch, ends, _IDEAL_CONNECTION)
+    # The solved states by conductor, or by None for the whole switch. They replace all others.
+    solved = {
+        get_conductor(state) if state.get_text("phase") else None: state.get_flag("open")
+        for state in switch.list_referrers("SvSwitch")
+        if "open" in state.values
+    }
     # A normal state applies only if neither the switch nor that pole has a present one.
     has_pole_states = bool(poles) and all("closed" in pole.values for pole in poles)
-    if switch.get_flag("open", switch.get_flag("normalOpen") and not has_pole_states):
-        script.commands.append(f"open line.{name} 2")
-    for number, pole in enumerate(poles, 1):
-        if not pole.get_flag("closed", not pole.get_flag("normalOpen") or "open" in switch.values):
+    is_open = switch.get_flag("open", switch.get_flag("normalOpen") and not has_pole_states)
+    pole_states = [
+        is_open or not pole.get_flag("closed", not pole.get_flag("normalOpen") or "open" in switch.values)
+        for pole in poles
+    ] or [is_open] * len(ALL_PHASES)
+    for number, (conductor, is_pole_open) in enumerate(zip(ends[0], pole_states, strict=True), 1):
+        if solved.get(conductor, solved.get(None, is_pole_open)):
             script.commands.append(f"open line.{name} 2 {number}")
 
 

@@ -42,10 +42,11 @@ def compare_power_flows(network: Network, network_path: Path, executable: str | 
         node = nodes[ids[external_id]]
         magnitudes, angles = (node[key] if network.is_three_phase else [node[key]] for key in ("u_pu", "u_angle"))
         for phase, voltage in voltages.items():
-            own_voltage = cmath.rect(magnitudes[phase] or 0, angles[phase] or 0)
+            own_voltage = cmath.rect(magnitudes[phase] or 0, (angles[phase] or 0) * network.has_source_angles)
             differences.append((abs(own_voltage - voltage), names[node["id"]]))
     difference, name = max(differences)
     start = "warning: the" if difference > _WARNING_DIFFERENCE_PU else "The"
     return Comparison(
-        f"{start} power flow differs from the source's by at most {difference:.1e} pu, at bus {name}", difference
+        f"{start} power flow differs from {network.solution_name} by at most {difference:.1e} pu, at bus {name}",
+        difference,
     )

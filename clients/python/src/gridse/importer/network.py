@@ -43,6 +43,9 @@ class Network:
     # These two are by the external ID of a node. A voltage is that of the source's own power flow, in per unit.
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)
     source_voltages: dict[str, dict[int, complex]] = field(default_factory=dict)
+    has_source_angles: bool = True
+    # What the comparison calls the origin of source_voltages.
+    solution_name: str = "the source's"
     # The names of the source's elements, by a description of what the import did not keep of them.
     notes: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
 
