@@ -378,3 +378,4 @@ No independent tester has read these yet.
 | Change | Effect |
 |---|---|
 | `test_shorter_retention_frees_a_full_backup_disk` shares its setup with a new test, and waits for the fixture's aggregates before its first backup | The same assertions. Estimates that the backup's aggregates lack are no longer deleted, so the wait keeps it deterministic |
+| `RefusesAnInvalidFileWithItsRow` has `about 1` instead of `n/a`, and `FuzzTest.MeterFile` merges the parsed intervals before it computes priors | `n/a` is now a [missing reading](bugs/meter-intervals.md). The parser returns intervals instead of hours |

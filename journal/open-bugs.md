@@ -34,7 +34,6 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 | Activation | Of J23, a renumbering without labels that looks like an edit |
 | Telemetry | J14, J15, J31; a paused gateway's old point map, and unknown states that no coordinator hears of. inputs-18, inputs-K23, the set-back form of inputs-K24, W15, W17, W18, W20 and J21 are [undecidable](telemetry-conditions.md); that page also has K260, K300, K580 and K581 |
 | Outages | review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
-| Planning | workflow-13, reported-13 and 17. An import's comparison still solves its own translation. |
 
 ## Costs that need another look
 
@@ -69,6 +68,6 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 - `border_disagreement_sigma` moves by up to 0.6 when the readings change in their last bits. It feeds no flag.
 - A contradicted drop at the root shifts every border bus of both halves of the network.
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
-- A study of an estimate with suspect zones does not say so, and a bus with one backfed phase has no loadings in it.
+- A bus with one backfed phase has no loadings in a study. `gridse power-flow` converges to another solution on transmission cases whose generators hold their voltage; the import warns.
 - A wrong switch state near an area's border once left 124 buses 0.008 pu off, and once two buses 1.017 pu, also in one area and in f6a69a79.
 - Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline.

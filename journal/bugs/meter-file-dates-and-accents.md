@@ -1,6 +1,6 @@
 # Meter files from spreadsheets were refused for their dates, and names for their accents
 
-Found by saving sample files in other forms. `27.12.2026 13:30`, `2026/12/27 13:30` and `27 Dec 2026 13:30` were refused, although each has one meaning. They are now read. `01/02/2027` and a
+Found by saving sample files in other forms. `27.12.2026 13:30`, `2026/12/27 13:30` and `27 Dec 2026 13:30` were refused, although each has one meaning. They are now read. `01/02/2027` (unless [another date decides](meter-intervals.md)) and a
 spreadsheet's day count stay errors, because they depend on the locale and on the program.
 
 A name whose accent is a combining character, as macOS writes it, did not match the same name in the network, and the error showed two equal texts. Meter files and point maps now compare names in Unicode's

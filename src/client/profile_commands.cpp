@@ -20,8 +20,10 @@ void upload_meter_file(const ProfileOptions& options) {
   if (options.interval_minutes) target.params().append({"interval_minutes", std::to_string(*options.interval_minutes)});
   const net::HttpRequest request{
       .method = "POST", .target = target.c_str(), .body = net::share_bytes(read_file(options.meter_file))};
-  const api::Json result =
-      api::Json::parse(ClusterClient(options.cluster_file, kUploadTimeout).send_request(request, kUploadTimeout));
+  ClusterClient client(options.cluster_file, kUploadTimeout);
+  // This request is hedged, so it selects a gateway that responds.
+  client.fetch_body("/v1/load-profiles");
+  const api::Json result = api::Json::parse(client.send_request(request, kUploadTimeout));
   for (const api::Json& column : result.at("ignored_columns")) {
     fmt::print(stderr, "warning: the column {} is ignored\n", column.dump());
   }

@@ -6,6 +6,7 @@
 #include "common/compression.h"
 #include "records/calibration/kept_causes.h"
 #include "records/calibration/load_priors.h"
+#include "records/calibration/metered_intervals.pb.h"
 
 namespace gridse::protocol {
 namespace {
@@ -35,7 +36,11 @@ class BlobTranslator {
   void translate_profiles(BlobReference& reference) {
     auto profiles = decode_record<LoadProfiles>(get_content(reference));
     std::set<Id> load_ids;
-    for (BlobReference& day : *profiles.mutable_days()) {
+    for (int index = 0; BlobReference & day : *profiles.mutable_days()) {
+      if (index++ >= kDaysPerWeek) {
+        translate_intervals(day);
+        continue;
+      }
       const MeteredDay record = translate_day(decode_record<MeteredDay>(decompress_content(get_content(day))));
       load_ids.insert(record.ids().begin(), record.ids().end());
       replace_content(day, compress_content(encode_record(record)));
@@ -101,6 +106,22 @@ class BlobTranslator {
     } else {
       replace_content(*entry.mutable_findings(), calibration::encode_calibration(findings), placement_key);
     }
+  }
+
+  void translate_intervals(BlobReference& reference) {
+    auto record = decode_record<MeteredIntervals>(decompress_content(get_content(reference)));
+    std::map<Id, MeteredIntervals::Load*> loads;
+    for (MeteredIntervals::Load& load : *record.mutable_loads()) {
+      if (const std::optional<Id> id = translation_.mapping.find_successor_id(load.id())) {
+        load.set_id(*id);
+        loads[*id] = &load;
+      }
+    }
+    MeteredIntervals translated;
+    for (const auto& [id, load] : loads) {
+      translated.add_loads()->Swap(load);
+    }
+    replace_content(reference, compress_content(encode_record(std::move(translated))));
   }
 
   [[nodiscard]] MeteredDay translate_day(const MeteredDay& day) const {

@@ -3,7 +3,7 @@
 // A CSV file of interval energy (docs/load-profiles.md).
 
 #include "grid/network.h"
-#include "telemetry/meters/metered_week.h"
+#include "telemetry/meters/metered_intervals.h"
 #include "telemetry/time_zone.h"
 
 namespace gridse::telemetry {
@@ -18,7 +18,7 @@ struct MeterFileOptions {
 };
 
 struct MeterFile {
-  MeteredWeek week;
+  IntervalWeek week;
   std::size_t row_count = 0;
   std::vector<std::string> ignored_columns;
 };

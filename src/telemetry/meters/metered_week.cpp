@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "cluster/record_codec.h"
-#include "common/compression.h"
 #include "telemetry/meters/idle_loads.h"
 
 namespace gridse::telemetry {
@@ -28,14 +26,6 @@ constexpr double kInstantVarianceFactor = 2;
 constexpr double kSmallestSigmaW = 1;
 
 double square(double value) { return value * value; }
-
-// Keeps eight bits of the mantissa, which is 0.2%, so that the stored values compress to half.
-float round_mantissa(double value) {
-  constexpr std::uint32_t kUnit = 1U << 15;
-  const auto bits = std::bit_cast<std::uint32_t>(static_cast<float>(value));
-  return std::isnan(value) ? std::numeric_limits<float>::quiet_NaN()
-                           : std::bit_cast<float>((bits + (kUnit / 2)) & ~(kUnit - 1));
-}
 
 double get_day_weight(int kind, int weekday) {
   const int other_kind = protocol::get_day_kind(weekday);
@@ -78,43 +68,11 @@ std::optional<calibration::LoadEntry> compute_prior(Id id, int kind, const std::
 
 }  // namespace
 
-void merge_week(const MeteredWeek& update, MeteredWeek& week) {
-  for (int day = 0; day < kDaysPerWeek; ++day) {
-    for (const auto& [id, hours] : update.at(day)) {
-      for (auto* target = week.at(day)[id].begin(); const MeteredHour& hour : hours) {
-        if (hour.day != 0 && hour.day >= target->day) {
-          *target = {hour.day, round_mantissa(hour.p), round_mantissa(hour.q), round_mantissa(hour.deviation)};
-        }
-        ++target;
-      }
-    }
-  }
-}
-
-std::string encode_metered_day(const MeteredDay& day) {
-  protocol::MeteredDay record;
-  for (const auto& [id, hours] : day) {
-    record.add_ids(id);
-    for (const MeteredHour& hour : hours) {
-      record.add_days(hour.day);
-      record.add_p(hour.p);
-      record.add_q(hour.q);
-      record.add_deviations(hour.deviation);
-    }
-  }
-  return compress_content(protocol::encode_record(std::move(record)));
-}
-
-MeteredDay decode_metered_day(std::string_view content) {
-  const auto record = protocol::decode_record<protocol::MeteredDay>(decompress_content(content));
-  MeteredDay day;
-  for (int index = 0; const Id id : record.ids()) {
-    for (MeteredHour& hour : day[id]) {
-      hour = {record.days().at(index), record.p().at(index), record.q().at(index), record.deviations().at(index)};
-      ++index;
-    }
-  }
-  return day;
+float round_mantissa(double value) {
+  constexpr std::uint32_t kUnit = 1U << 15;
+  const auto bits = std::bit_cast<std::uint32_t>(static_cast<float>(value));
+  return std::isnan(value) ? std::numeric_limits<float>::quiet_NaN()
+                           : std::bit_cast<float>((bits + (kUnit / 2)) & ~(kUnit - 1));
 }
 
 std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week,

@@ -21,11 +21,8 @@ struct MeteredHour {
 using MeteredDay = std::map<Id, std::array<MeteredHour, protocol::kHoursPerDay>>;
 using MeteredWeek = std::array<MeteredDay, protocol::kDaysPerWeek>;  // from Monday
 
-// An hour of `update` replaces that of `week` unless it is older.
-void merge_week(const MeteredWeek& update, MeteredWeek& week);
-
-std::string encode_metered_day(const MeteredDay& day);
-MeteredDay decode_metered_day(std::string_view content);
+// Keeps eight bits of the mantissa, which is 0.2%, so that the stored values compress to half.
+float round_mantissa(double value);
 
 // Returns them in the order of LoadProfiles.priors. A load has none for an hour of the day without data.
 std::vector<std::vector<calibration::LoadEntry>> compute_load_priors(const MeteredWeek& week,

@@ -5,6 +5,7 @@
 #include "cluster/record_codec.h"
 #include "common/digest.h"
 #include "common/error_context.h"
+#include "telemetry/meters/supply_capacity.h"
 
 namespace gridse::telemetry {
 namespace {
@@ -40,13 +41,16 @@ ProfileUpdate update_load_profiles(std::string_view csv, const grid::Network& ne
   const std::string zone_name = select_zone_name(upload, previous);
   const TimeZone zone = call_with_error_context("time_zone", [&] { return TimeZone(zone_name); });
   MeterFile file = parse_meter_file(csv, network, {zone, upload.interval_minutes, upload.time_ms});
-  MeteredWeek week;
-  std::ranges::transform(days, week.begin(), decode_metered_day);
-  merge_week(std::exchange(file.week, {}), week);
+  check_supply_capacities(file.week, network);
   const std::vector<Id> ids = list_meterable_ids(network);
+  std::array<StoredDay, protocol::kDaysPerWeek> contents;
+  const auto get_stored = [&days](std::size_t index) { return index < days.size() ? days[index] : std::string(); };
+  MeteredWeek week;
   std::set<Id> metered_ids;
-  for (MeteredDay& day : week) {
-    std::erase_if(day, [&ids](const auto& entry) { return !std::ranges::binary_search(ids, entry.first); });
+  for (std::size_t index = 0; index < week.size(); ++index) {
+    contents.at(index) = merge_intervals(std::exchange(file.week.at(index), {}),
+                                         {get_stored(index), get_stored(week.size() + index)}, ids);
+    const MeteredDay& day = week.at(index) = decode_metered_day(contents.at(index).hours);
     std::ranges::copy(std::views::keys(day), std::inserter(metered_ids, metered_ids.end()));
   }
   if (metered_ids.size() > kMeteredLoadLimit) {
@@ -69,7 +73,8 @@ ProfileUpdate update_load_profiles(std::string_view csv, const grid::Network& ne
   update.profiles.set_time_zone(zone_name);
   update.profiles.set_load_count(metered_ids.size());
   add_offsets(zone, upload.time_ms, update.profiles);
-  for (const MeteredDay& day : week) *update.profiles.add_days() = add_blob(encode_metered_day(day));
+  for (StoredDay& day : contents) *update.profiles.add_days() = add_blob(std::move(day.hours));
+  for (StoredDay& day : contents) *update.profiles.add_days() = add_blob(std::move(day.intervals));
   for (const std::vector<calibration::LoadEntry>& priors : compute_load_priors(week, network)) {
     *update.profiles.add_priors() = add_blob(protocol::encode_load_priors(priors));
   }

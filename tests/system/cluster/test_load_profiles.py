@@ -4,6 +4,7 @@ import datetime
 import io
 import json
 import re
+import signal
 
 import gridse
 import numpy as np
@@ -116,3 +117,17 @@ def test_python_client_uploads_tables_and_files(start_cluster, tmp_path):
 
         assert client.remove_load_profiles().topology_version > second.topology_version
         assert read_priors() == {}
+
+
+def test_upload_passes_over_a_paused_gateway(start_cluster, run_gridse, tmp_path):
+    feeder = Feeder(node_count=3)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    (tmp_path / "meters.csv").write_text(format_week({feeder.loads[2]: 40}))
+    cluster = start_cluster("--workers", 2, network=tmp_path / "network.json")
+    cluster.signal_node("gateway-0", signal.SIGSTOP)
+    try:
+        options = ("--cluster", cluster.cluster_file, "--time-zone", "UTC", "--interval-minutes", 60)
+        assert "Read 168 rows" in run_gridse("profiles", "upload", tmp_path / "meters.csv", *options).stdout
+    finally:
+        cluster.signal_node("gateway-0", signal.SIGCONT)

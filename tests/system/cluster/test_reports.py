@@ -7,6 +7,7 @@ import tarfile
 import gridse
 import pandas as pd
 import pytest
+from gridse.reporting.source import AggregateSource
 
 from gridse_check.reference.dataset import parse_scenarios, write_dataset
 from gridse_check.simulation import PowerFlow
@@ -169,3 +170,16 @@ def test_reads_follow_a_renumbering_of_release_0_4_0(gridse_binary, tmp_path):
         assert list(read_history(renumbered_row)) == pytest.approx([renumbered_row.u_mean_pu], abs=1e-6)
         # The stored row may have samples of two buses if an activation lies within its interval.
         assert means.get(renumbered_row.start_time_ms, renumbered_row.u_mean_pu) == renumbered_row.u_mean_pu
+
+
+def test_range_from_1970_takes_no_request_per_window(start_cluster, tmp_path):
+    feeder = Feeder(node_count=3)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(tmp_path / "network.json", feeder.dataset)
+    cluster = start_cluster("--workers", 2, "--period-ms", PERIOD_MS, *OPTIONS, network=tmp_path / "network.json")
+    publish_readings(cluster, PowerFlow(feeder.dataset).simulate_readings())
+    wait_for_aggregates(cluster)
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        source = AggregateSource(client)
+        (rows,) = source.read_parts("aggregates", 0, source.complete_time_ms)
+    assert set(rows.bus_id) == set(feeder.nodes)

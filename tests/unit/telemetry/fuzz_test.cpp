@@ -172,7 +172,11 @@ TEST_F(FuzzTest, MeterFile) {
         "load;start;kwh;kvarh;minutes\r\n13;2026-10-25 02:00;1,5;-1e3;60\r\nid:13;2027-01-11T08:15+01:00;0\r\n"
         "13;1799900000;9999999");
     const MeterFile file = parse_meter_file(csv, model_.network.network, {TimeZone(), 1, kSnapshotId * 2});
-    for (const auto& priors : compute_load_priors(file.week, model_.network.network)) {
+    MeteredWeek week;
+    std::ranges::transform(file.week, week.begin(), [](const IntervalDay& day) {
+      return day.empty() ? MeteredDay() : decode_metered_day(merge_intervals(day, {}, std::array{13}).hours);
+    });
+    for (const auto& priors : compute_load_priors(week, model_.network.network)) {
       for (const auto& prior : priors) ASSERT_TRUE(std::isfinite(prior.p + prior.q + prior.sigma) && prior.sigma > 0);
     }
   });

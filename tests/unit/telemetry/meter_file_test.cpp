@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/input_error.h"
 #include "telemetry/meters/profile_update.h"
@@ -105,6 +106,74 @@ TEST_F(LoadProfileTest, UploadsMergeInAnyOrderAndARepetitionStoresNothing) {
   EXPECT_EQ(get_power_kw(0), 8);
 }
 
+TEST_F(LoadProfileTest, PartsOfAnHourMergeInAnyOrder) {
+  const std::string first = "13,2027-01-11 09:00,1,1\n13,2027-01-11 09:15,2";
+  const std::string second = "13,2027-01-11 09:30,3,,10\n13,2027-01-11 09:40,4,1,40";
+  upload_rows(first + "\n" + second);
+  const std::string expected = profiles_.SerializeAsString();
+  EXPECT_EQ(get_power_kw(0), 8);
+  EXPECT_EQ(get_power_kw(1), 6);
+  for (const auto& files : {std::vector{first, second, first}, std::vector{second, first}}) {
+    profiles_.Clear();
+    for (const std::string& rows : files) upload_rows(rows);
+    EXPECT_EQ(profiles_.SerializeAsString(), expected);
+  }
+}
+
+TEST_F(LoadProfileTest, CorrectionReplacesOnlyItsMinutesAndANewerDateTheHour) {
+  upload_rows("13,2027-01-04 09:00,1\n13,2027-01-04 09:15,100\n13,2027-01-04 09:30,1,,30");
+  upload_rows("13,2027-01-04 09:15,2");
+  EXPECT_EQ(get_power_kw(0), 4);
+  upload_rows("13,2027-01-04 09:00,8,,60");
+  upload_rows("13,2027-01-04 09:45,0");
+  EXPECT_EQ(get_power_kw(0), 6);
+  upload_rows("13,2027-01-11 09:30,0.5");
+  EXPECT_EQ(get_power_kw(0), 2);
+}
+
+TEST_F(LoadProfileTest, HourOfAnEarlierReleaseIsOneInterval) {
+  upload_rows("13,2027-01-11 09:00,1,,30\n13,2027-01-11 09:30,7,,30");
+  profiles_.mutable_days()->DeleteSubrange(protocol::kDaysPerWeek, protocol::kDaysPerWeek);
+  upload_rows("13,2027-01-11 09:45,0");
+  EXPECT_EQ(get_power_kw(0), 6);
+}
+
+TEST_F(LoadProfileTest, RefusesWattHoursWithoutRatedBranches) {
+  network_.sym_loads[0].node = 2;
+  network_.sym_loads[0].p_specified = 1e5;
+  // Expected failure: K541 of docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(upload_rows("13,2027-01-11 09:00,25000"), InputError), "throws nothing");
+}
+
+TEST_F(LoadProfileTest, SkipsMissingReadingsAndUnchangedRepetitions) {
+  std::string rows = "13,2027-01-11 09:00,1,NaN\n13,2027-01-11 09:15,2\n13,2027-01-11 09:00,1";
+  for (const char* word : {"NaN", "null", "NA", "n/a", "#N/A", "-", "None"}) {
+    rows += fmt::format("\n13,2027-01-11 09:30,{}", word);
+  }
+  upload_rows(rows);
+  EXPECT_EQ(get_power_kw(0), 6);
+}
+
+TEST_F(LoadProfileTest, DayAboveTwelveDecidesTheOrderOfDayAndMonth) {
+  upload_rows("13,11/01/2027 09:00,1\n13,13/01/2027 10:00,2");
+  EXPECT_EQ(get_power_kw(0), 4);
+  upload_rows("13,1/11/2027 9:00 AM,2\n13,1/13/2027 1:00:00 PM,3");
+  EXPECT_EQ(get_power_kw(0), 8);
+  EXPECT_EQ(get_power_kw(4), 12);
+  EXPECT_THAT([&] { upload_rows("13,13/01/2027 09:00,1\n13,01/14/2027 09:00,1"); },
+              ThrowsMessage<InputError>(HasSubstr("whether the day or the month")));
+}
+
+TEST_F(LoadProfileTest, RefusesAPowerFarBeyondTheSupplyAndTheSpecifiedOne) {
+  const std::string rows = "13,2027-01-11 09:15,2000";
+  EXPECT_THAT([&] { upload_rows(rows); },
+              ThrowsMessage<InputError>(HasSubstr("2027-01-11 09:15 has 8000 kW, but the branches to its node are "
+                                                  "rated 400 kVA")));
+  network_.sym_loads[0].p_specified = 1e6;
+  upload_rows(rows);
+  EXPECT_NEAR(get_power_kw(0), 8000, 20);
+}
+
 TEST_F(LoadProfileTest, ReadsASpreadsheetAndTheHourThatDaylightSavingRepeats) {
   upload_file(
       "\uFEFFMeter export\r\n\r\nStart;Load;kWh;Note\r\n2026-10-25 02:00;\"School; east\";1,125\r\n;;\r\n"
@@ -138,7 +207,10 @@ TEST_F(LoadProfileTest, RefusesAnInvalidFileWithItsRow) {
            {"13,11.01.2027 09:00 PM,1", "row 2: start: expected a time"},
            {"13,2027-01-15 09:15,1", "is in the future"},
            {"13,2027-01-11 09:00,1\n13,2027-01-11 09:10,1", "row 3: start: the interval overlaps"},
-           {"13,2027-01-11 09:00,n/a", "row 2: kwh: expected a number"},
+           {"13,2027-01-11 09:00,about 1", "row 2: kwh: expected a number"},
+           {"13,2027-01-11 08:15,1,,60\n13,2027-01-11 09:00,1", "row 3: start: the interval overlaps"},
+           {"13,2026-10-25 02:00+02:00,1\n13,2026-10-25 02:00+02:00,2", "row 3: start: the interval overlaps"},
+           {"13,2027-03-28 02:00,1", "is in the future"},
            {"13,2027-01-11 09:00,1,1e30", "row 2: kvarh: expected a number"},
            {"13,2027-01-11 09:00,1,,1440", "row 2: minutes: expected"},
            {"13,2027-01-11 09:00,1,5,0,15", "row 2: it has 6 cells"},

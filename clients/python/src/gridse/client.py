@@ -331,6 +331,8 @@ class Client:
             "dry_run": "true" if dry_run else None,
         }
         query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        # This request is hedged soon, so it selects a gateway that responds.
+        self._transport.send_request("GET", "/v1/load-profiles")
         response = self._transport.send_request(
             "POST",
             f"/v1/load-profiles?{query}",

@@ -81,6 +81,19 @@ class AggregateSource:
         # An active alarm has lasted until this time.
         self.alarm_time_ms: int = client.get_alarms().evaluated_snapshot_id or 0
 
+    def _skip_empty_start(self, table: AggregateTable, from_ms: int) -> int:
+        """Return `from_ms`, or a later time before which it has no rows. A long range takes many requests."""
+        cluster_start_ms = self.client.subscribe(after=1).last_snapshot_id - self.interval_ms
+        if from_ms >= cluster_start_ms:
+            return from_ms
+        try:
+            is_empty = self.client.get_aggregates(from_ms, cluster_start_ms, table).empty
+        except RequestError as error:
+            if _ROW_LIMIT_TEXT not in str(error):
+                raise
+            is_empty = False
+        return cluster_start_ms if is_empty else from_ms
+
     def add_former_elements(self, from_ms: int, end_ms: int) -> None:
         """Add each element that only models from `from_ms` on have had, as the last of those describes it."""
         models = [model for model in self.client.list_models() if model.topology_version <= self.model_version]
@@ -148,6 +161,7 @@ class AggregateSource:
 
     def read_parts(self, table: AggregateTable, from_ms: int, to_ms: int) -> Iterator[pd.DataFrame]:
         """Yield at least one frame. Together they have the intervals that start in the inclusive range."""
+        from_ms = min(self._skip_empty_start(table, from_ms), to_ms)
         to_ms = max(min(to_ms, self.complete_time_ms), from_ms)
         series_count = len(self.branches if table == "loadings" else self.buses) + 1
         if self.is_three_phase and table in {"phases", "service_voltages"}:

@@ -33,6 +33,8 @@ def load_limits(name_or_path: str) -> VoltageLimits:
     try:
         document = tomllib.loads(path.read_text("utf-8-sig"))
         limits = VoltageLimits(document["title"], [VoltageRange(**members) for members in document["range"]])
+        if not limits.ranges:
+            raise ValueError("range: expected at least one")
         for item in limits.ranges:
             for key in ("min_u_rated", "low_pu", "high_pu", "share"):
                 if type(value := getattr(item, key)) not in (int, float):
