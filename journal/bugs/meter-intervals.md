@@ -10,4 +10,4 @@
 
 **Test.** `meter_file_test.cpp`.
 
-**Cost.** Each day has a second blob, `MeteredIntervals`; an hour of release 0.4.0 is one interval. COST Wh still pass where no branch has a rating (K541).
+**Cost.** Each day has a second blob, `MeteredIntervals`; an hour of release 0.4.0 is one interval. A day of 15-minute data for 40,252 meters adds 25 to 41 MB to a store instead of 17 to 26. On saturated cores its first upload took 33 s, against 35 s before, in one run each. Wh still pass where no branch has a rating (K541).
