@@ -202,7 +202,12 @@ class Session : public Connection {
           break;
       }
     }
-    set_reading_paused(parser_.get_unparsed_bytes() > options_.max_header_bytes);
+    update_reading();
+  }
+
+  // A read would report the client's disconnection, and so cancel the decompression of a request that is complete.
+  void update_reading() {
+    set_reading_paused(pending_body_ != nullptr || parser_.get_unparsed_bytes() > options_.max_header_bytes);
   }
 
   void extend_body_deadline(std::size_t received_bytes) {
@@ -345,6 +350,7 @@ class Session : public Connection {
       if (const auto body = weak_body.lock(); body && !is_closed()) {
         const auto self = shared_from_this();
         finish_request();
+        update_reading();
         handle_decompressed_body(std::move(*body));
       }
     });

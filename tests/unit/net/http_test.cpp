@@ -231,6 +231,23 @@ TEST_P(HttpTest, BodyCountsAgainstBufferLimitUntilItIsDecompressed) {
   }
 }
 
+TEST_P(HttpTest, HandlesACompressedBodyWhoseClientHasDisconnected) {
+  std::vector<HttpServerOptions::Callback> steps;
+  start_server({.run_task = [&steps](bool /*has_deadline*/, const auto& task, const auto& completion) {
+    steps.insert(steps.end(), {task, completion});
+  }});
+  const std::string body("\x1f\x8b\x08\0\0\0\0\0\x02\x03\x4b\x4c\x4a\x06\0\xc2\x41\x24\x35\x03\0\0\0", 23);
+  const auto client = send_raw_bytes(
+      port_,
+      fmt::format("POST /hold HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+  run_until([&] { return !steps.empty(); });
+  client->abort("");
+  // Each I/O thread serves a later connection first.
+  for (int count = 0; count < 2; ++count) open_idle_connection();
+  for (const HttpServerOptions::Callback& step : steps) step();
+  EXPECT_NE(held_responder_, nullptr);
+}
+
 TEST_P(HttpTest, IncompleteBodiesCountOnlyAgainstThoseOfTheirQuota) {
   RequestQuota first_quota(1000, 10);
   RequestQuota second_quota(1000, 10);
