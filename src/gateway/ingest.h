@@ -59,6 +59,7 @@ struct TopologyChangeRequest {
   std::optional<LoadProfileChange> load_profile_change;  // likewise
   // As in TopologyRequest.
   TopologyVersion named_model_version = 0;
+  TopologyVersion lookup_version = 0;
 };
 
 struct TopologyChangeResult {

@@ -73,6 +73,7 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
     message.set_has_declared_feeders(request.matching->has_declared_feeders);
   }
   message.set_named_model_version(request.named_model_version);
+  message.set_lookup_version(request.lookup_version);
   message.set_accepts_lost_states(request.accepts_lost_states);
   if (request.arrival) {
     *message.mutable_arrival() = *request.arrival;

@@ -2,8 +2,29 @@
 
 #include "blob_store/store_selection.h"
 #include "cluster/timeouts.h"
+#include "reader/lost_versions_error.h"
 
 namespace gridse::api {
+namespace {
+
+// Returns the version that has the request_id of `change`. Fails with `refusal` if there is none.
+Future<protocol::TopologyVersion> find_recorded_version(Services& services,
+                                                        const protocol::TopologyChangeRequest& change,
+                                                        const InputError& refusal) {
+  return services.reader.log.read_topology(std::nullopt)
+      .then([&services, change](const protocol::TopologyRecord& head) {
+        return send_topology_change(
+            services, {.request_id = change.request_id, .arrival = change.arrival, .lookup_version = head.version()});
+      })
+      .then([refusal](const protocol::TopologyChangeResult& result) {
+        if (result.status == protocol::IngestStatus::kInvalid) {
+          throw InputError(refusal);
+        }
+        return get_accepted_record(result).version();
+      });
+}
+
+}  // namespace
 
 std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Services& services,
                                                                         const Request& request) {
@@ -18,6 +39,30 @@ std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Se
                                          .author = request.client_name,
                                          .arrival = services.ingest->get_arrival_position(),
                                          .accepts_lost_states = request.get_flag("accept_loss")};
+}
+
+Future<net::HttpResponse> respond_idempotently(Services& services,
+                                               const std::optional<protocol::TopologyChangeRequest>& change,
+                                               ReplySource reply_source, const BaseHandler& handle_request) {
+  const auto repeat_request = [&log = services.reader.log, handle_request](protocol::TopologyVersion recorded_version) {
+    return log.read_topology(recorded_version - 1).then(handle_request);
+  };
+  const auto handle_at_head = [=, &services](const protocol::TopologyRecord& head) {
+    const Future<Json> reply = Future(head).then(handle_request);
+    if (!change) {
+      return reply;
+    }
+    const auto check_base = [=, head_version = head.version()](const Json& json) {
+      const protocol::TopologyVersion version = json.at("topology_version");
+      return reply_source == ReplySource::kBase && version <= head_version ? repeat_request(version) : Future(json);
+    };
+    return protocol::catch_error<InputError>(reply.then(check_base), [=, &services](const InputError& refusal) {
+      return find_recorded_version(services, *change, refusal).then(repeat_request);
+    });
+  };
+  return services.reader.log.read_topology(std::nullopt).then(handle_at_head).then([](const Json& json) {
+    return make_json_response(json);
+  });
 }
 
 // With no spare store, the result could change no placement.

@@ -93,14 +93,14 @@ Future<net::HttpResponse> post_meter_file(Services& services, const Request& req
         .then([update](Json json) {
           json.update(describe_profiles(update->profiles));
           json.update({{"row_count", update->row_count}, {"ignored_columns", update->ignored_columns}});
-          return make_json_response(json);
+          return json;
         });
   };
   return find_unwritable_stores(services).then(
       [=, &services, csv = request.message.body, upload = upload](const auto& unwritable_stores) mutable {
         upload.stores = select_stores(services.cluster.get_store_pool(), protocol::kManifestKey, unwritable_stores);
-        return services.reader.log.read_topology(std::nullopt).then([=, &services](const TopologyRecord& head) {
-          return compute_update(services.reader, head, csv, upload).then(std::bind_front(finish_upload, head));
+        return respond_idempotently(services, change, ReplySource::kBase, [=, &services](const TopologyRecord& base) {
+          return compute_update(services.reader, base, csv, upload).then(std::bind_front(finish_upload, base));
         });
       });
 }

@@ -180,22 +180,24 @@ Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, p
 
 // A repetition has the same request_id and arrival, so it returns the record of an earlier attempt.
 Future<TopologyRecord> record_activation(Services& services, const protocol::TopologyChangeRequest& change,
-                                         const ModelFile& file) {
-  const bool accepts_lost_states = change.accepts_lost_states;
-  return services.reader.log.read_topology(std::nullopt)
-      .then(std::bind_front(check_states_known, std::ref(services), accepts_lost_states))
+                                         const ModelFile& file, const TopologyRecord& base) {
+  return check_states_known(services, change.accepts_lost_states, base)
       .then(std::bind_front(prepare_activation, std::ref(services), change, file))
       .then(bind_services(send_topology_change, services))
       .then([&services, change, file](const protocol::TopologyChangeResult& result) {
-        return result.needs_restored_states ? record_activation(services, change, file)
-                                            : Future(get_accepted_record(result));
+        if (!result.needs_restored_states) {
+          return Future(get_accepted_record(result));
+        }
+        return services.reader.log.read_topology(std::nullopt)
+            .then(std::bind_front(record_activation, std::ref(services), change, file));
       });
 }
 
 // The comparison follows the activation, so that it is exact, and equal for a repeated request. There is none
 // if the previous states are lost.
-Future<Json> activate_model(Services& services, const protocol::TopologyChangeRequest& change, const ModelFile& file) {
-  return record_activation(services, change, file).then([&services, file](const TopologyRecord& record) {
+Future<Json> activate_model(Services& services, const protocol::TopologyChangeRequest& change, const ModelFile& file,
+                            const TopologyRecord& base) {
+  return record_activation(services, change, file, base).then([&services, file](const TopologyRecord& record) {
     const Future<Json> difference = services.reader.log.read_topology(record.version() - 1)
                                         .then(std::bind_front(load_difference, std::ref(services), file));
     return catch_lost_versions(difference, [](const protocol::LostVersionsError&) { return Json::object(); })
@@ -210,10 +212,9 @@ Future<Json> activate_model(Services& services, const protocol::TopologyChangeRe
 Future<net::HttpResponse> handle_activation(Services& services,
                                             const std::optional<protocol::TopologyChangeRequest>& change,
                                             const ModelFile& file) {
-  const Future<Json> result = change ? activate_model(services, *change, file)
-                                     : services.reader.log.read_topology(std::nullopt)
-                                           .then(std::bind_front(validate_and_compare, std::ref(services), file));
-  return result.then([](const Json& json) { return make_json_response(json); });
+  return respond_idempotently(services, change, ReplySource::kRecord, [=, &services](const TopologyRecord& base) {
+    return change ? activate_model(services, *change, file, base) : validate_and_compare(services, file, base);
+  });
 }
 
 Future<net::HttpResponse> post_model(Services& services, const Request& request) {

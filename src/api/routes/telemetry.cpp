@@ -106,12 +106,13 @@ Future<net::HttpResponse> post_files(Services& services, const Request& request)
   const auto validate = std::bind_front(validate_files, get_telemetry(services).get_config_path(), services.cluster,
                                         request.message.body);
   protocol::Reader& reader = services.reader;
-  const auto handle_files = [&services, &reader, validate,
-                             change = parse_activation_request(services, request)](const TopologyRecord& head) mutable {
+  const std::optional<protocol::TopologyChangeRequest> parsed_change = parse_activation_request(services, request);
+  const auto handle_files = [&services, &reader, validate, parsed_change](const TopologyRecord& base) {
+    std::optional<protocol::TopologyChangeRequest> change = parsed_change;
     if (change) {
-      change->named_model_version = head.model_version();
+      change->named_model_version = base.model_version();
     }
-    return reader.networks.load_model(head)
+    return reader.networks.load_model(base)
         .then([&reader, validate](const net::SharedBytes& json) {
           return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
         })
@@ -124,9 +125,7 @@ Future<net::HttpResponse> post_files(Services& services, const Request& request)
           return change ? activate_files(services, *change, files) : Future(files.summary);
         });
   };
-  return reader.log.read_topology(std::nullopt).then(handle_files).then([](const Json& json) {
-    return make_json_response(json);
-  });
+  return respond_idempotently(services, parsed_change, ReplySource::kBase, handle_files);
 }
 
 Future<net::HttpResponse> get_files(Services& services, const Request& request) {

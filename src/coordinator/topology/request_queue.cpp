@@ -16,7 +16,9 @@ std::size_t count_update_bytes(const TopologyRequest& request) {
 
 TopologyReply make_reply(const TopologyRecord& record, const TopologyRequest& request) {
   TopologyReply reply;
-  if (const std::optional<std::string_view> member = find_request_difference(record, request)) {
+  if (request.lookup_version() > 0) {
+    *reply.mutable_record() = record;
+  } else if (const std::optional<std::string_view> member = find_request_difference(record, request)) {
     reply.set_conflict_reason(fmt::format("request_id \"{}\" already created topology version {} with a different {}",
                                           record.request_id(), record.version(), *member));
   } else {
@@ -76,6 +78,16 @@ void RequestQueue::answer_requests(const std::vector<TopologyRecord>& records) {
         record->second->version() >= entry.request.arrival().first_recognized_version()) {
       send_reply(entry, make_reply(*record->second, entry.request));
       take_request(entry.request.call_id());
+    }
+  }
+}
+
+void RequestQueue::refuse_unknown_lookups(const RequestIndex& index) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    if (const TopologyRequest& request = (next++)->request; request.lookup_version() > 0 &&
+                                                            request.lookup_version() < index.get_next_version() &&
+                                                            !index.find_version(request)) {
+      send_refusal(take_request(request.call_id()), "no topology version has this request_id");
     }
   }
 }

@@ -8,6 +8,7 @@
 
 #include "cluster/cluster.h"
 #include "cluster/schema/messages.pb.h"
+#include "coordinator/topology/request_index.h"
 
 namespace gridse::protocol {
 
@@ -35,6 +36,8 @@ class RequestQueue {
   [[nodiscard]] const TopologyRequest* find_request(const std::function<bool(const TopologyRequest&)>& predicate) const;
   // Answers the requests that have the request_id of one of `records` in the window of their arrival.
   void answer_requests(const std::vector<TopologyRecord>& records);
+  // `index` must begin at or before the window of each request's arrival.
+  void refuse_unknown_lookups(const RequestIndex& index);
   // Removes a queued request without a reply.
   Entry take_request(std::uint64_t call_id);
   void send_refusal(const Entry& entry, const std::string& reason);

@@ -155,6 +155,7 @@ void TopologyWriter::advance_writer() {
   requests_.remove_expired_requests(head);
   index_new_versions(head);
   answer_repeated_requests();
+  requests_.refuse_unknown_lookups(index_);
   adopt_model(head);
   layouts_.advance_publisher(head, heads.commit->record);
   if (!is_step_in_flight_ && planners_.contains(head.model_version()) && index_.get_next_version() > head.version()) {
@@ -451,8 +452,8 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   const std::list<RequestQueue::Entry>& entries = requests_.get_entries();
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
-    if (request.model_version() != head.model_version() || index_.find_version(request) ||
-        request_ids.contains(request.request_id()) || is_waiting_activation(request) ||
+    if (request.model_version() != head.model_version() || request.lookup_version() > 0 ||
+        index_.find_version(request) || request_ids.contains(request.request_id()) || is_waiting_activation(request) ||
         (has_element_ids(request) && !update_mappings(head))) {
       continue;
     }

@@ -142,6 +142,42 @@ TEST_F(ModelsTest, RefusesInvalidRequestsAndRepeatsTheResponseOfARecordedOne) {
   EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), 3);
 }
 
+TEST_F(ModelsTest, RepeatedActivationGetsItsResponseAlthoughALaterModelWouldRefuseIt) {
+  Json file = Json::parse(grid::format_network(revision));
+  file.at("gridse").erase("three_phase");
+  const Exchange& first = post_body("/v1/models?request_id=a", file.dump());
+  ASSERT_EQ(first.status, 200) << first.body;
+  revision.is_three_phase = true;
+  for (auto& line : revision.lines) {
+    line.r0 = line.x0 = 0.3;
+    line.c0 = line.tan0 = 0;
+  }
+  activate_revision();
+  EXPECT_EQ(post_body("/v1/models?request_id=b", file.dump()).status, 400);
+  EXPECT_EQ(post_body("/v1/models?request_id=a", file.dump()).body, first.body);
+  EXPECT_EQ(get_json("/v1/topology/latest").at("model_version"), 3);
+}
+
+TEST_F(ModelsTest, RepeatedMeterFileGetsItsResponseAfterAnotherFileAndWithoutItsLoad) {
+  const grid::Network original = revision;
+  for (const Id load_id : {7, 8}) revision.sym_loads.push_back({.id = load_id, .node = kAddedBusId});
+  activate_revision();
+  const auto post_file = [this](std::string_view request_id, Id load_id) -> const Exchange& {
+    return post_body(fmt::format("/v1/load-profiles?time_zone=UTC&interval_minutes=60&request_id={}", request_id),
+                     fmt::format("load,start,kwh\n{},2027-01-14 13:00,1", load_id));
+  };
+  const Exchange& first = post_file("a", 7);
+  ASSERT_EQ(first.status, 200) << first.body;
+  ASSERT_EQ(post_file("b", 8).parse_body().at("load_count"), 2);
+  EXPECT_EQ(post_file("a", 7).body, first.body);
+  revision = original;
+  const Json removal = activate_revision("removal");
+  EXPECT_EQ(post_file("a", 7).body, first.body);
+  EXPECT_EQ(post_file("a", 8).status, 409);
+  EXPECT_EQ(post_file("c", 7).status, 400);
+  EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), removal.at("topology_version"));
+}
+
 TEST_F(ModelsTest, DryRunAndActivationRefuseADenselyMeshedNetwork) {
   constexpr Id kFirstBusId = 1'000'000;
   constexpr Id kEndBusId = kFirstBusId + 400;

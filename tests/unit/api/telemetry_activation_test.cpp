@@ -247,6 +247,17 @@ TEST_F(TelemetryActivationTest, ModelThatChangesAnElementStopsOnlyItsRows) {
   expect_power(kHeadMeter, 600);
 }
 
+TEST_F(TelemetryActivationTest, RepeatedRequestGetsItsResponseAfterAModelWithoutItsSensor) {
+  start_site("meters/21,21,kW,900\nmeters/22,22,kW,900");
+  const std::string files = Json{{"config", config}, {"points", point_map}}.dump();
+  const Exchange& first = post_body("/v1/telemetry?request_id=a", files);
+  ASSERT_EQ(first.status, 200) << first.body;
+  model["data"]["sym_power_sensor"].erase(1);
+  activate_model(model);
+  EXPECT_EQ(post_body("/v1/telemetry?request_id=b", files).status, 400);
+  EXPECT_EQ(post_body("/v1/telemetry?request_id=a", files).body, first.body);
+}
+
 TEST_F(TelemetryActivationTest, RowOfARemovedSensorStopsNoNeighbor) {
   start_site("meters/21,21,kW,900\nmeters/22,22,kW,900\nmeters/23,23,kW,900");
   model["data"]["sym_power_sensor"].erase(1);
