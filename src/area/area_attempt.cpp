@@ -147,6 +147,14 @@ bool AreaAttempt::add_shard(const ShardReport& report) {
   return true;
 }
 
+const Factor* AreaAttempt::find_failed_factor(const ShardReport& failure) const {
+  const auto solve = solves_.find(failure.solve_digest());
+  const auto factor = factors_.find(failure.feeder_id());
+  return solve != solves_.end() && factor != factors_.end() && !solve->second.shards.contains(failure.feeder_id())
+             ? factor->second.get()
+             : nullptr;
+}
+
 void AreaAttempt::add_slow_feeders(Duration duration, std::set<Id>& feeder_ids) const {
   for (const auto& [solve_digest, solve] : solves_) {
     if (!get_round().check_time_reached(solve.start_time_ms + duration.count())) {

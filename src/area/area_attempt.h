@@ -41,6 +41,8 @@ class AreaAttempt final : public Attempt {
   void resend_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
+  // Returns the factor whose shard `failure` reports as failed, or nullptr if this attempt does not await that shard.
+  [[nodiscard]] const Factor* find_failed_factor(const ShardReport& failure) const;
   // Adds the feeders whose shard of any solve has not arrived within `duration` of its correction.
   void add_slow_feeders(Duration duration, std::set<Id>& feeder_ids) const;
 

@@ -39,7 +39,41 @@ void AreaRound::add_factor(const std::string& worker, const FactorReport& report
   round_.schedule_advance();
 }
 
+// A twin with the same pass would fail too.
+void AreaRound::exclude_failed_factor(const ShardReport& failure) {
+  for (const AreaAttempt& attempt : list_running_attempts()) {
+    if (const Factor* factor = attempt.find_failed_factor(failure);
+        factor != nullptr && failed_pass_digests_.insert(factor->report.pass_digest()).second) {
+      inputs_.slots.exclude_pass(factor->report.pass_digest());
+      failure_time_ms_ = round_.host.get_time_ms();
+      round_.schedule_advance();
+    }
+  }
+}
+
+// The worker repeats the pass of a group without the feeder that has failed, which takes only the group's reduction.
+bool AreaRound::check_failed_factors_replaced() {
+  bool has_failure = false;
+  bool are_all_replaced = true;
+  for (const FeederLayout* feeder :
+       failed_pass_digests_.empty() ? std::span<const FeederLayout*>() : admitted_feeders_) {
+    if (const auto entry = attempts_.back().get_factors().find(feeder->feeder_id());
+        entry != attempts_.back().get_factors().end() &&
+        failed_pass_digests_.contains(entry->second->report.pass_digest())) {
+      has_failure = true;
+      are_all_replaced &= inputs_.slots.select_factor(*feeder) != nullptr;
+    }
+  }
+  const std::int64_t timeout_ms = failure_time_ms_ + (round_.get_resend_interval() / 3).count();
+  return has_failure &&
+         (are_all_replaced || round_.check_time_reached(std::max(timeout_ms, round_.get_factor_cutoff_time_ms())));
+}
+
 void AreaRound::add_shard(const ShardReport& report) {
+  if (!report.has_shard()) {
+    exclude_failed_factor(report);
+    return;
+  }
   for (AreaAttempt& attempt : list_running_attempts()) {
     if (attempt.add_shard(report)) {
       round_.record_progress();
@@ -138,7 +172,8 @@ bool AreaRound::has_time_for_attempt() const {
 }
 
 bool AreaRound::check_next_attempt_due() {
-  if (withdraw_slow_feeders() || exclude_unwritable_factors() || exclude_overdue_factors()) {
+  if (check_failed_factors_replaced() || withdraw_slow_feeders() || exclude_unwritable_factors() ||
+      exclude_overdue_factors()) {
     return true;
   }
   const AreaAttempt& current = attempts_.back();

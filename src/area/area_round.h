@@ -65,6 +65,8 @@ class AreaRound final : public RangeRound {
   bool are_all_feeders_settled();
   [[nodiscard]] bool has_time_for_attempt() const;
   bool check_next_attempt_due();
+  void exclude_failed_factor(const ShardReport& failure);
+  bool check_failed_factors_replaced();
   bool exclude_overdue_factors();
   bool exclude_unwritable_factors();
   bool withdraw_slow_feeders();
@@ -81,6 +83,9 @@ class AreaRound final : public RangeRound {
   std::list<AreaAttempt> attempts_;
   // At most one, and none after the first attempt.
   std::list<AreaAttempt> speculative_attempts_;
+  // The passes whose correction has thrown, and the cluster time of the newest failure.
+  std::set<Digest> failed_pass_digests_;
+  std::int64_t failure_time_ms_ = 0;
   // No later attempt has them.
   std::set<Id> withdrawn_feeder_ids_;
   // The passes no longer wait for the streams without a frame.

@@ -70,9 +70,6 @@ bool PassExecution::apply_correction(const std::string& parent, const Digest& so
                                      const Callback& on_computed, const Callback& on_shard) {
   check_invariant(has_factor(), "feeder {} corrects a pass without a factor", feeder_id_);
   const auto [entry, is_new] = shards_.try_emplace(solve_digest);
-  if (entry->second.has_failed) {
-    return false;
-  }
   entry->second.waiting_parents[parent] = context_.keepalives.acquire_token(parent);
   if (!is_new) {
     report_shard(solve_digest);
@@ -94,7 +91,11 @@ bool PassExecution::apply_correction(const std::string& parent, const Digest& so
         on_computed();
       },
       [this, solve_digest, on_computed, on_shard](const std::string&) {
-        shards_.at(solve_digest) = {.has_failed = true};
+        ShardReport& report = shards_.at(solve_digest).report.emplace();
+        report.set_snapshot_id(factor_report_.snapshot_id());
+        report.set_solve_digest(solve_digest);
+        report.set_feeder_id(feeder_id_);
+        report_shard(solve_digest);
         on_computed();
         on_shard();
         report_failure();
@@ -103,7 +104,8 @@ bool PassExecution::apply_correction(const std::string& parent, const Digest& so
 }
 
 void PassExecution::report_shard(const Digest& solve_digest) {
-  if (ShardState& shard = shards_.at(solve_digest); shard.report && are_inputs_durable_) {
+  if (ShardState& shard = shards_.at(solve_digest);
+      shard.report && (are_inputs_durable_ || !shard.report->has_shard())) {
     for (const auto& [parent, keepalive_token] : std::exchange(shard.waiting_parents, {})) {
       context_.shard_reports.add_item({parent, *shard.report});
     }

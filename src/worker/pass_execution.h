@@ -29,7 +29,7 @@ class PassExecution {
   void report_factor(Index area, std::vector<std::string> hosts);
   // Computes the shard, calls `on_computed`, writes it, copies it to `gateways`, reports it to `parent`, and then calls
   // `on_shard`. For a repeated correction it only repeats the report, and returns false. After an exception it calls
-  // both callbacks without a shard.
+  // both callbacks, and reports no shard.
   bool apply_correction(const std::string& parent, const Digest& solve_digest, const std::string& correction,
                         const std::set<std::string>& gateways, const Callback& on_computed, const Callback& on_shard);
 
@@ -43,11 +43,10 @@ class PassExecution {
 
  private:
   struct ShardState {
-    // Empty until the shard is durable.
+    // Empty until the shard is durable or has failed.
     std::optional<ShardReport> report;
     // The senders of the correction that lack the report.
     std::map<std::string, KeepaliveSender::Token> waiting_parents;
-    bool has_failed = false;
   };
 
   void report_failure();

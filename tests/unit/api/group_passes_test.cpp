@@ -23,6 +23,10 @@ class GroupPassesTest : public testing::Test, public SubstationCluster {
       if (feeder_id == failing_feeder_id_ && stale_zone_ids.empty()) {
         throw std::logic_error("injected failure");
       }
+      if (const auto entry = uncorrectable_zone_ids_.find(feeder_id);
+          entry != uncorrectable_zone_ids_.end() && !std::ranges::binary_search(stale_zone_ids, entry->second)) {
+        throw std::logic_error("injected failure");
+      }
     };
     start_substations(model);
     publish_snapshots(2);
@@ -57,6 +61,8 @@ class GroupPassesTest : public testing::Test, public SubstationCluster {
   Id feeder_id_ = 0;
   std::optional<Id> failing_zone_id_;
   std::optional<Id> failing_feeder_id_;
+  // By feeder ID. That feeder's correction fails unless the zone is stale.
+  std::map<Id, Id> uncorrectable_zone_ids_;
   // By zone ID.
   std::map<Id, int> estimate_counts_;
 };
@@ -71,6 +77,25 @@ TEST_F(GroupPassesTest, ExceptionInDownwardPassMakesOnlyItsFeederStale) {
   start_cluster();
   failing_feeder_id_ = feeder_id_;
   expect_failure_and_recovery();
+}
+
+// The failure in the upward pass delays the first attempt until the factor cutoff, and each further one is noticed only
+// in the next attempt.
+TEST_F(GroupPassesTest, LateExceptionsInDownwardPassMakeOnlyTheirFeedersStale) {
+  start_cluster();
+  const auto get_zone = [this](int substation, int feeder) {
+    return get_json(fmt::format("/v1/estimates/latest?bus={}", get_node_id(substation, feeder, 8))).at("zones").at(0);
+  };
+  failing_zone_id_ = get_zone(1, 0).at("id").get<Id>();
+  std::set<Id> stale_ids = {get_zone(1, 0).at("feeder_id").get<Id>()};
+  for (const Json& zone : {get_zone(0, 0), get_zone(0, 1)}) {
+    uncorrectable_zone_ids_[zone.at("feeder_id")] = zone.at("id");
+    stale_ids.insert(zone.at("feeder_id").get<Id>());
+  }
+  const Json estimate = get_json(fmt::format("/v1/estimates/{}?table=zones", publish_snapshots(1)));
+  for (const Json& zone : estimate.at("zones")) {
+    EXPECT_EQ(zone.at("status") == "stale", stale_ids.contains(zone.at("feeder_id").get<Id>())) << zone;
+  }
 }
 
 TEST_F(GroupPassesTest, LateSliceRepeatsOnlyItsFeeder) {
