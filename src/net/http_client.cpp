@@ -48,7 +48,11 @@ struct ConnectionPool {
 
 // A user's callback may destroy the client, which closes this connection: `pool` is valid only while it is not closed.
 struct ClientConnection : Connection {
-  explicit ClientConnection(ConnectionPool& owner) : Connection(owner.loop), pool(owner) {}
+  explicit ClientConnection(ConnectionPool& owner) : Connection(owner.loop), pool(owner) {
+    if (pool.options.acknowledgement_timeout) {
+      set_acknowledgement_timeout(*pool.options.acknowledgement_timeout);
+    }
+  }
 
   void handle_data(std::string_view data) override {
     const auto exchange = current_exchange.lock();
@@ -138,7 +142,7 @@ void ConnectionPool::write_request(const std::shared_ptr<Exchange>& exchange, bo
     connection->can_retry = true;
   } else {
     connection = std::make_shared<ClientConnection>(*this);
-    connection->connect(address, tls_context, exchange->timeout);
+    connection->connect(address, tls_context, options.acknowledgement_timeout.value_or(exchange->timeout));
   }
   connection->current_exchange = exchange;
   connection->expect_response(*exchange);

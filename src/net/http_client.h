@@ -29,6 +29,8 @@ struct HttpClientOptions {
   TlsFiles tls;  // Used for an https URL.
   std::size_t max_idle_connections = 64;
   std::size_t max_body_bytes = std::size_t{1} << 30;
+  // Closes a connection whose peer's kernel does not answer within this time, however long its request may take.
+  std::optional<Duration> acknowledgement_timeout;
 };
 
 class HttpClient {

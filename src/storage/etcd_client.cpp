@@ -24,6 +24,9 @@ constexpr std::size_t kPendingAttemptLimit = 2;
 constexpr std::chrono::milliseconds kHedgeDelayPerClient{2};
 constexpr std::chrono::milliseconds kTimeoutPerClient{10};
 constexpr std::chrono::milliseconds kConnectionTimeoutPerClient{100};
+// A gateway has concurrent calls for each of its areas, so a few clients can overload a member too.
+constexpr std::chrono::seconds kUnthrottledConnectionTimeout{10};
+constexpr std::size_t kInitialCallLimit = 8;
 // Their burst takes half of the shortest election timeout.
 constexpr std::size_t kMaxUnthrottledClientCount = 25;
 // A commit on a slow disk is faster.
@@ -59,7 +62,7 @@ class EtcdClient::Implementation {
         review_timer_(loop) {
     options_.connection_timeout = std::max(options.connection_timeout, options.timeout);
     for (const std::string& url : options.urls) {
-      members_.emplace_back(loop, url, options.tls);
+      members_.emplace_back(loop, url, options);
     }
     current_index_ = options.throttling ? list_ranked_members().front() : 0;
   }
@@ -94,7 +97,8 @@ class EtcdClient::Implementation {
   };
 
   struct Member {
-    Member(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls) : gateway(loop, url, tls) {}
+    Member(net::EventLoop& loop, const std::string& url, const EtcdClientOptions& options)
+        : gateway(loop, url, options.tls, options.acknowledgement_timeout) {}
 
     EtcdHttpClient gateway;
     bool is_probe_pending = false;
@@ -113,7 +117,10 @@ class EtcdClient::Implementation {
   }
 
   [[nodiscard]] std::size_t get_call_limit() const {
-    return options_.throttling ? options_.throttling->call_limit : SIZE_MAX;
+    if (options_.throttling) {
+      return options_.throttling->call_limit;
+    }
+    return options_.initial_call_limit ? *options_.initial_call_limit + consecutive_response_count_ : SIZE_MAX;
   }
 
   // With a long queue, the oldest calls would expire before their response, so those past half their timeout go last.
@@ -273,8 +280,10 @@ class EtcdClient::Implementation {
                                 entry = member.attempt_times.insert(get_steady_time())](const GatewayResult& response) {
                                  if (response.body) {
                                    backoff_.record_response(get_steady_time() - *entry);
+                                   ++consecutive_response_count_;
                                  } else {
                                    backoff_.record_failure();
+                                   consecutive_response_count_ = 0;
                                  }
                                  members_[member_index].attempt_times.erase(entry);
                                  handle_response(id, member_index, response);
@@ -351,6 +360,7 @@ class EtcdClient::Implementation {
   std::set<std::size_t> probed_members_;  // In this round of probe_next_member.
   bool is_term_new_ = false;              // No review has run in `term_`.
   CallId next_call_id_ = 0;
+  std::size_t consecutive_response_count_ = 0;
   std::uint64_t term_ = 0;  // The highest in which a member has reported a leader.
   std::optional<std::size_t> leader_index_;
   // The member that answered last, or a better one that a review has found.
@@ -360,12 +370,15 @@ class EtcdClient::Implementation {
 
 void scale_client_options(std::size_t client_index, std::size_t client_count, EtcdClientOptions& options) {
   const auto count = static_cast<std::int64_t>(client_count);
-  options.connection_timeout = kConnectionTimeoutPerClient * count;
   options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kHedgeDelayPerClient * count);
   options.timeout = std::max<net::Duration>(options.timeout, kTimeoutPerClient * count);
   if (client_count <= kMaxUnthrottledClientCount) {
+    options.connection_timeout = kUnthrottledConnectionTimeout;
+    options.acknowledgement_timeout = options.timeout;
+    options.initial_call_limit = kInitialCallLimit;
     return;
   }
+  options.connection_timeout = kConnectionTimeoutPerClient * count;
   options.timeout_step_count = std::max(options.timeout_step_count, kMinThrottledStepCount);
   // A follower forwards the transaction, which adds a third round trip.
   options.transit_duration += options.transit_duration / 2;

@@ -44,9 +44,14 @@ struct EtcdClientOptions {
   // How long a request keeps its connection, if that is longer than `timeout`. A member gets no further transaction
   // while one is older than `timeout`, so that an overloaded member is not sent ever more TLS handshakes.
   net::Duration connection_timeout{0};
+  // Ends that earlier if the member's machine is unreachable, so that the member is used soon after it returns.
+  std::optional<net::Duration> acknowledgement_timeout;
   // `timeout` runs as so many consecutive timers. A backlog of the event loop delays them as it delays the exchange
   // with etcd, so with many it causes no timeout. An attempt whose connection has timed out meanwhile is repeated.
   int timeout_step_count = 1;
+  // Each concurrent call needs a connection. So only this many run at the start and after a failed attempt, and one
+  // more for each response since (journal/bugs/areas-flood-etcd-with-handshakes.md).
+  std::optional<std::size_t> initial_call_limit;
   std::optional<EtcdThrottling> throttling;
 };
 

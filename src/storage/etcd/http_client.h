@@ -23,8 +23,10 @@ class EtcdHttpClient {
   using ResultCallback = std::function<void(const GatewayResult&)>;
 
   // The destructor cancels every call.
-  EtcdHttpClient(net::EventLoop& loop, const std::string& url, const std::optional<net::TlsFiles>& tls)
-      : client_(loop, url, {.tls = tls.value_or(net::TlsFiles())}) {}
+  EtcdHttpClient(net::EventLoop& loop, const std::string& url, const std::optional<net::TlsFiles>& tls,
+                 std::optional<net::Duration> acknowledgement_timeout = std::nullopt)
+      : client_(loop, url, {.tls = tls.value_or(net::TlsFiles()), .acknowledgement_timeout = acknowledgement_timeout}) {
+  }
 
   void post_json(const std::string& path, const Json& body, net::Duration timeout, ResultCallback callback);
   void get_json(const std::string& path, net::Duration timeout, ResultCallback callback);

@@ -110,6 +110,60 @@ TEST_F(EtcdThrottlingTest, CallsBeyondTheLimitWaitForTheirTurn) {
   EXPECT_EQ(members_[0].transaction_count, 100);
 }
 
+TEST_F(EtcdThrottlingTest, UnthrottledClientOpensNoFurtherConnectionsToASlowMember) {
+  EtcdClientOptions options{.urls = {options_.urls[0]}, .timeout = 200ms};
+  scale_client_options(0, 2, options);
+  ASSERT_FALSE(options.throttling);
+  members_[0].answers_transactions = false;
+  EtcdClient client(loop_, options);
+  ASSERT_TRUE(run_puts_until_member_is_used(client, 0));
+  run_puts(client, 1);
+  const int initial_count = members_[0].transaction_count;
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(run_puts(client, 40), 0);
+  }
+  EXPECT_LE(members_[0].transaction_count, initial_count + 1);
+}
+
+// A gateway has concurrent calls for each of its areas, also in a cluster of few nodes.
+TEST_F(EtcdThrottlingTest, UnthrottledClientSendsFewCallsAfterAFailure) {
+  constexpr int kCallCount = 100;
+  MockMember& member = members_[0];
+  EtcdClientOptions options{.urls = {options_.urls[0]}};
+  scale_client_options(0, 2, options);
+  ASSERT_FALSE(options.throttling);
+  options.connection_timeout = 10min;
+  EtcdClient client(loop_, options);
+  for (int result_count = 0; result_count < kCallCount;) {
+    result_count += run_puts(client, kCallCount);
+  }
+  member.is_refusing = true;
+  EXPECT_EQ(run_puts(client, 1), 0);
+  member.is_refusing = member.answers_transactions = false;
+  member.transaction_count = 0;
+  EXPECT_EQ(run_puts(client, kCallCount), 0);
+  EXPECT_LT(member.transaction_count, kCallCount / 5);
+}
+
+TEST_F(EtcdThrottlingTest, ResponsesRaiseTheCallLimitOfAnUnthrottledClient) {
+  constexpr int kCallCount = 50;
+  MockMember& member = members_[0];
+  EtcdClientOptions options{.urls = {options_.urls[0]}, .timeout = 10min};
+  scale_client_options(0, 2, options);
+  EtcdClient client(loop_, options);
+  EXPECT_EQ(run_puts(client, kCallCount), kCallCount);
+  member.answers_transactions = false;
+  for (int index = 0; index < kCallCount; ++index) {
+    client.run_transaction({.on_success = {protocol::PutOperation{"key", "value"}}}, [](const auto&) {});
+  }
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  while (member.unanswered_requests.size() < kCallCount && std::chrono::steady_clock::now() < deadline) {
+    loop_.post_after(1ms, [this] { loop_.stop(); });
+    loop_.run();
+  }
+  EXPECT_EQ(member.unanswered_requests.size(), kCallCount);
+}
+
 TEST_F(EtcdThrottlingTest, ClientSendsNoTransactionToTheLeader) {
   leader_index_ = 0;
   options_.hedge_delay = options_.timeout = 10min;
