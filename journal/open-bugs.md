@@ -62,9 +62,10 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 - Just after a store returns, the redundancy summary names its loss as a risk to data, because its peers have not yet compared with it. No fix was tried.
 - The console judges a four-wire delta to ground, because an estimate marks only ungrounded buses. `gridse export --bus` takes the ID in each snapshot's own model.
 - Per phase, with delta windings and voltmeters only at the sources, symmetric readings give phases that [differ by up to 5e-3 pu](source-voltmeters.md#per-phase).
-- A gzipped frame may be dropped if its client disconnects before the decompression ends.
 - With `--part`, a missing stream of any other region excuses a withheld bus beyond a tie between regions, so such hit rates can be too high.
-- A late exception on the way down can skip a snapshot instead of making its feeder stale. Zones that stall on helper threads also block their callers.
+- A starved etcd still needs half a minute to recover beside [gateways with dozens of areas](bugs/areas-flood-etcd-with-handshakes.md).
+- Zones that stall on helper threads also block their callers.
+- With `delay_ms` 0, a feeder that an activation has moved to another area can get a second alarm after missing streams, while the first area's gateways are down. Both stay active.
 - `border_disagreement_sigma` moves by up to 0.6 when the readings change in their last bits. It feeds no flag.
 - A contradicted drop at the root shifts every border bus of both halves of the network.
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
