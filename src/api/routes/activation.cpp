@@ -48,7 +48,7 @@ Future<net::HttpResponse> respond_idempotently(Services& services,
     return log.read_topology(recorded_version - 1).then(handle_request);
   };
   const auto handle_at_head = [=, &services](const protocol::TopologyRecord& head) {
-    const Future<Json> reply = Future(head).then(handle_request);
+    Future<Json> reply = Future(head).then(handle_request);
     if (!change) {
       return reply;
     }
