@@ -116,8 +116,8 @@ Future<net::HttpResponse> post_files(Services& services, const Request& request)
         .then([&reader, validate](const net::SharedBytes& json) {
           return reader.bulk_tasks.run_task([validate, json] { return validate(json); });
         })
-        .then([&reader, head](const ValidFiles& files) {
-          return telemetry::check_point_map_is_current(reader, files.input, head).then([files](std::monostate) {
+        .then([&reader, base](const ValidFiles& files) {
+          return telemetry::check_point_map_is_current(reader, files.input, base).then([files](std::monostate) {
             return files;
           });
         })
