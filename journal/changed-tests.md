@@ -379,3 +379,13 @@ No independent tester has read these yet.
 |---|---|
 | `test_shorter_retention_frees_a_full_backup_disk` shares its setup with a new test, and waits for the fixture's aggregates before its first backup | The same assertions. Estimates that the backup's aggregates lack are no longer deleted, so the wait keeps it deterministic |
 | `RefusesAnInvalidFileWithItsRow` has `about 1` instead of `n/a`, and `FuzzTest.MeterFile` merges the parsed intervals before it computes priors | `n/a` is now a [missing reading](bugs/meter-intervals.md). The parser returns intervals instead of hours |
+
+## Review of the faults of whole sensors, and of the observers' sigmas
+
+By an independent tester.
+
+| Change | Verdict |
+|---|---|
+| The marks of K330, K331 and K516 are removed | The assertions are unchanged, but other inputs still fail them. Those are now expected failures: K570, K616 and K617 |
+| `test_error_bars_cover_a_reversed_head_sensor_above_unmetered_loads` replaces the control of accuracy-7 | The control is wrong: it expects a median σ below 0.02 pu with a lone voltmeter, which has at least 0.022. The replacement lacked its limits on σ and on suspect zones, and stopped at 60% of the load. The limits are restored, and a new test at peak load fails (K615) |
+| The observers compare a wide σ with the readings' errors, instead of with the listed limits | The old check was wrong, but the new one is [far weaker](bugs/observer-trusts-area-weights.md) (K618) |

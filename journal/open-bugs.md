@@ -14,7 +14,10 @@
 |---|---|
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Steps](events-without-evidence.md) now cover three quarters of the outages. The rest, taps and joints change no reading beyond its noise |
 | K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers. On overloaded cores one of its alarms still cleared once, without a test; stale zones are the guess |
-| K570 | What remains of [accuracy-7 and K330](bugs/reversed-head-sensor.md). Of K331, 1 of 352 cases remains, undiagnosed and without a test |
+| K570 | What remains of [accuracy-7 and K330](bugs/reversed-head-sensor.md) |
+| K615, K616 | What remains of [accuracy-7 near peak load, and of K331](bugs/reversed-head-sensor.md#what-an-independent-tester-found) |
+| K617 | What remains of [K516](bugs/one-pass-between-areas.md), undiagnosed |
+| K618 | The cost of [a fix of the checker](bugs/observer-trusts-area-weights.md). It needs the lower limits of the whole network's pass |
 | K571 | No fix has been tried. It [protected a flow with one pseudo component](bugs/pseudo-component-hides-overload.md), which now has a label of its own |
 | K283, K505 | A fix of K283 [hid real outages](bugs/deep-sag-raises-no-alarm.md), and was reverted. K505 is the cost of the fix of accuracy-10: both give the same flows |
 | K230 | Backfeed is found by rules for the common connections only. A load's meter has no [steps](events-without-evidence.md) |

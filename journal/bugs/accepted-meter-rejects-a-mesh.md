@@ -16,3 +16,6 @@ In two of six snapshots the sweeps ended with the meter accepted and counted as 
 The last was not kept: it gains little, and weakens the evidence of wrong switch states. The RMS error did not change.
 
 **Test.** `test_meter_that_only_the_priors_of_ties_confirm_is_rejected`.
+
+**Coverage.** That of the second mesh fell from 93% to 86%, with the same RMS error. Nearly all of that is one snapshot whose common error is 1.7e-4 pu at a σ of 1e-4, and whose error bars the false flags had widened.
+On eight fresh seeds, an independent tester measured the same coverage before and after: 87 to 98%.

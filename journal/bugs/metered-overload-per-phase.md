@@ -11,3 +11,6 @@
 **Cost.** A second solution of a per-phase feeder that has an insignificant overload.
 
 **Tests.** `test_overload_that_one_meter_shows_is_significant_per_phase`, and the one after it.
+
+**Review.** An independent tester overloaded lines by one load between two phases of IEEE 13 and 123. 32 of 51 overloads are significant, against 4 before, and no loading misleads.
+The price is that of the balanced rule: if that load's lone meter reads 2 to 8 times too high instead, a loading is over 6 σ off in 21 of 40 cases, against 5.

@@ -18,3 +18,6 @@ The neighbors of fixed buses are now compared only with the local solve.
 **Left.** In one estimate, the angles of 16 buses of one 400 V grid were up to 0.47 σ from the reference's. That is K126.
 
 **Tests.** `test_lower_limit_that_only_the_recomputation_of_one_area_has` and `test_one_wrong_sigma_in_a_scope`.
+
+**Review (K618).** An independent tester confirmed the cause on a cluster with two areas: in 2 of 24 snapshots, `weights?area=` listed lower limits for other buses than `weights` did.
+But on the test's clean record, the old check caught one sigma that was 1.5 times too wide. The new one passes a factor of 10 at one bus, and of 20 at all buses.

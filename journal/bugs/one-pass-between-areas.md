@@ -56,3 +56,6 @@ One estimate under field conditions thus still misses the limit, for another cau
 **Only balanced.** Per phase the term doubled the largest error of the 8500-node feeder without phasors, to 8e-5 pu, so it is left out there. Flows through closed ties were not measured per phase.
 
 **Test.** `test_line_flows_are_within_one_sigma_of_the_converged_ones[2]`.
+
+**Still open (K617).** An independent tester ran 20 networks of 200 buses in two areas, with `--conditions field --meshing urban`. Two missed the limit, by 1.07 and 4.4 times, before and after the fix. The worse one has 0.9 in one area.
+With `--loading extreme --meshing dense`, the fix lowered the worst from 3.4 to below 0.7. Chains of six tied substations with angles up to 0.36 rad stay below 0.13.

@@ -33,4 +33,4 @@ Error bars that are true of both would have a σ of 0.04 pu for the first and gr
 | The larger of both tests | 3 of 160: the error is the same either way |
 | **Count a disputed error √2 times** | 2 of 320. Both rows widen, so the posterior had half of the intended variance, while the value can sit at one sensor |
 
-With good sensors, the RMS error and the median σ are unchanged. The table still has no hypothesis of a fault in all phases.
+With good sensors, the RMS error and the median σ are unchanged. The table [later](reversed-head-sensor.md) got a hypothesis of a fault in all phases.

@@ -27,3 +27,14 @@ Letting every gain error compete with the level was not built: no overload of un
 **Cost.** 1,080 balanced events score the same. Four per-phase presets under field conditions have the same errors, sigmas and suspect zones, with dense and with sparse metering.
 
 **Tests.** `test_sensor_faults.py`.
+
+## What an independent tester found
+
+**K615.** With three voltmeters at the busbar, 8 of 30 fresh cases on IEEE 13 still mislead, by up to 0.2 pu, nearly all above 85% of the specified load. So does the unchanged feeder, at 15 σ. On IEEE 123, none of 10 does.
+The reversal's probability falls from 0.99 at half load to below 0.01. One cause is that its gain scales the power at the far end of the measured branch, and so reverses that branch's losses too.
+Scaling only the reading left 5 of 30, and was not kept. The guess for the rest is that the table is linearized at the export, 0.2 pu from the truth.
+With two reversed phases, 4 of 10 cases on IEEE 13 mislead, and with one, 2 of 10 at one bus. Before the fix, 10 and 2 did.
+
+**K616.** K331 remains in 5 of 615 fresh cases on IEEE 13, at 7 to 16 σ. With the sensors and the fault of its test, and other true loads, 8 of 45 are over 6 σ off.
+
+**True export** from generators that the model lacks misled in none of 48 cases, and as many overvoltages were significant as before. A lone head sensor is then listed as a cause, although it is right.

@@ -121,10 +121,20 @@ def test_scattered_sensor_faults_make_few_buses_of_a_dense_mesh_in_areas_suspect
     assert len(estimate.suspect_node_ids) < 0.02 * len(network["node"])
 
 
-@pytest.mark.parametrize("area_count", [1, 2])
-def test_line_flows_are_within_one_sigma_of_the_converged_ones(case, area_count):
-    case.generate_files("--scale=0.005", "--seed=13", "--snapshots=7", "--switch-every=2")
-    case.tolerances = EXACT_MODEL
+INEXACT_FLOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K617: one pass misses a line's flow")
+
+
+@pytest.mark.parametrize(
+    ("area_count", "options", "tolerances"),
+    [
+        (1, ["--seed=13"], EXACT_MODEL),
+        (2, ["--seed=13"], EXACT_MODEL),
+        pytest.param(2, ["--seed=19", "--conditions=field", "--meshing=urban"], {}, marks=INEXACT_FLOWS),
+    ],
+)
+def test_line_flows_are_within_one_sigma_of_the_converged_ones(case, area_count, options, tolerances):
+    case.generate_files("--scale=0.005", "--snapshots=7", "--switch-every=2", *options)
+    case.tolerances = tolerances
     network = case.read_network()
     rated_voltages = {node["id"]: node["u_rated"] for node in network["node"]}
     divide_into_areas(case, network, area_count)

@@ -1,5 +1,6 @@
 """The error bars cover a sensor that is wrong in all its phases, and the loadings cover a listed fault."""
 
+import copy
 import itertools
 import shutil
 
@@ -98,15 +99,51 @@ def test_error_bars_cover_a_reversed_head_sensor_above_unmetered_loads(run_grids
     # A total leaves the shares of the phases unknown.
     assert mode == "symmetric_sensors" or np.isfinite(magnitudes).all()
     assert (sensor in {cause["id"] for cause in estimate.report["causes"]}) == (gain < 0)
+    if gain > 0:
+        assert not any(zone["suspect"] for zone in estimate.report["zones"])
+        # A fifth of the load could also be an outage of the rest.
+        assert mode == "symmetric_sensors" or load_level < 0.3 or np.median(sigmas) < 0.02
 
 
-@pytest.mark.parametrize(("gain", "seed"), [(0.97, 1), (1.08, 2)])
-def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(
-    gridse_binary, run_gridse, reference_data, tmp_path, gain, seed
-):
+def mark_known_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def ieee13_model(gridse_binary, reference_data, tmp_path):
     directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
-    model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
-    network, truth = model.network, model.output["data"]
+    return import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
+
+
+@pytest.mark.parametrize("gain", [1, pytest.param(-1, marks=mark_known_failure("K615: the reversal is no cause"))])
+def test_error_bars_cover_a_reversed_head_sensor_at_peak_load(ieee13_model, run_gridse, tmp_path, gain):
+    network, truth = ieee13_model.network, ieee13_model.output["data"]
+    network["data"]["asym_voltage_sensor"] = [
+        {"id": sensor_id, "measured_object": ieee13_model.get_id("rg60"), "u_sigma": 4.8} for sensor_id in (1, 2, 3)
+    ]
+    head_line_id = ieee13_model.get_id("Line.650632")
+    (sensor,) = network["data"]["asym_power_sensor"] = [
+        {"id": 4, "measured_object": head_line_id, "measured_terminal_type": 0, "power_sigma": 1.2e4}
+    ]
+    set_exact_readings(network, truth)
+    add_noise(network, np.random.default_rng(1))
+    for key in ("p_measured", "q_measured"):
+        sensor[key] = [gain * value for value in sensor[key]]
+
+    estimate = PhaseCase(run_gridse, tmp_path).estimate_network(network, truth)
+
+    assert estimate.count_misleading_values() == 0
+    if gain > 0:
+        assert not estimate.is_suspect.any()
+        assert np.median(estimate.sigmas[estimate.has_value]) < 0.02
+
+
+@pytest.mark.parametrize(
+    ("gain", "seed"),
+    [(0.97, 1), (1.08, 2), pytest.param(0.95, 2, marks=mark_known_failure("K570: the busbar is not widened"))],
+)
+def test_error_bars_cover_a_fault_of_one_of_two_three_phase_voltmeters(ieee13_model, run_gridse, tmp_path, gain, seed):
+    network, truth = ieee13_model.network, ieee13_model.output["data"]
     element_ids = {name: int(key) for key, name in network["gridse"]["names"].items()}
     voltmeters = network["data"]["asym_voltage_sensor"] = [
         {"id": 1, "measured_object": element_ids["rg60"], "u_sigma": 4.8},
@@ -144,10 +181,18 @@ def test_loading_covers_a_listed_fault_above_a_load_that_exceeds_its_prior(case,
     assert estimate.suspect_zones or abs(line["loading"] - true_loading) < 6 * line["loading_sigma"]
 
 
-def test_loading_of_another_lateral_covers_a_listed_fault(gridse_binary, run_gridse, reference_data, tmp_path):
-    directory = shutil.copytree(reference_data / "opendss-epri", tmp_path / "circuits")
-    model = import_model(gridse_binary, directory / "13Bus/IEEE13Nodeckt.dss", tmp_path)
-    network, truth = model.network, model.output["data"]
+@pytest.mark.parametrize(
+    "load_seed", [None, pytest.param(12, marks=mark_known_failure("K616: another lateral takes the error"))]
+)
+def test_loading_of_another_lateral_covers_a_listed_fault(ieee13_model, run_gridse, tmp_path, load_seed):
+    """With a `load_seed`, the true loads are 70% of the specified ones, with a spread of 30%."""
+    network, truth = ieee13_model.network, ieee13_model.output["data"]
+    if load_seed is not None:
+        true_network, rng = copy.deepcopy(network), np.random.default_rng(load_seed)
+        for load in true_network["data"]["asym_load"]:
+            factor = 0.7 * rng.lognormal(0, 0.3)
+            load |= {key: [power and factor * power for power in load[key]] for key in ("p_specified", "q_specified")}
+        truth = PhaseCase(run_gridse, tmp_path).solve_power_flow(true_network)
     element_ids = {name: int(key) for key, name in network["gridse"]["names"].items()}
     network["data"]["asym_voltage_sensor"] = [
         {"id": index + 1, "measured_object": element_ids[name], "u_sigma": 7}
@@ -173,7 +218,7 @@ def test_loading_of_another_lateral_covers_a_listed_fault(gridse_binary, run_gri
             assert abs(line["loading"] - true_line["loading"]) < max(6 * line["loading_sigma"], 0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K570: the shift does not reach the feeder above")
+@mark_known_failure("K570: the shift does not reach the feeder above")
 def test_error_bars_above_the_busbar_cover_a_reversed_head_sensor(run_gridse, case):
     feeder = Feeder(40)
     for line in feeder.lines:

@@ -286,8 +286,11 @@ def test_one_wrong_sigma(editor, factor):
     assert editor.find_violated_checks() == {Check.STANDARD_DEVIATIONS}
 
 
+MISSED_WIDENING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K618: the upper bound is too high")
+
+
 @edit_records("observed")
-@pytest.mark.parametrize("factor", [0.5, 100])
+@pytest.mark.parametrize("factor", [0.5, pytest.param(1.5, marks=MISSED_WIDENING), 100])
 def test_one_wrong_sigma_in_a_scope(editor, factor):
     rows = get_bus_rows(editor.estimate, editor.zone_bus_ids)
     sigma, bus_id = max((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items())
