@@ -389,3 +389,14 @@ By an independent tester.
 | The marks of K330, K331 and K516 are removed | The assertions are unchanged, but other inputs still fail them. Those are now expected failures: K570, K616 and K617 |
 | `test_error_bars_cover_a_reversed_head_sensor_above_unmetered_loads` replaces the control of accuracy-7 | The control is wrong: it expects a median σ below 0.02 pu with a lone voltmeter, which has at least 0.022. The replacement lacked its limits on σ and on suspect zones, and stopped at 60% of the load. The limits are restored, and a new test at peak load fails (K615) |
 | The observers compare a wide σ with the readings' errors, instead of with the listed limits | The old check was wrong, but the new one is [far weaker](bugs/observer-trusts-area-weights.md) (K618) |
+
+## Independent check of the reads that follow their element
+
+An independent tester read the changed tests of b82b1103, 0fb3fb81, 61e6b8a2, 02259b0d and 629c6279.
+
+| Change | Verdict |
+|---|---|
+| `compute_aggregate_digests` adds `newest_ids=false` | Justified: the digests are unchanged, and the changelog has the step. But only one bus of one fixture was then read by default, so `check_default_aggregates` now requires the stored rows of all other elements from that read |
+| `RenumberedReadsTest` replaces `RowsFollowTheirElementsThroughARenumbering` | As strict for the new default. It compares with the history instead of an earlier read, and adds the activation's interval |
+| `test_renumbered_views.py` replaces `test_trend_omits_the_snapshots_of_an_earlier_model` | Stricter: it fails if a trend shows the other bus's value, or omits the earlier model |
+| "the device reports closed", and `terminals` in `expect_doubt` | As strict. Both still compare the whole text or object |

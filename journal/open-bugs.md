@@ -25,6 +25,7 @@
 | K270, K190 | What remains of [flags-2](bugs/distant-faults-form-a-cluster.md) and of [its fix](bugs/tie-between-areas-splits-a-cluster.md) |
 | K515 | [One pass between areas misses the optimum](bugs/one-pass-between-areas.md), in suspect zones. No fix has been tried |
 | K320 | A gap of the [element mapping](element-mapping.md) |
+| K610 to K614 | [Gaps of the reads that follow an element](bugs/reads-after-rollbacks.md) |
 
 K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
 

@@ -10,8 +10,18 @@ import pytest
 from .broker import write_broker_config
 from .harness import reserve_ports, wait_until
 from .link_fixture import publish_readings
+from .model_revision import ADDED_BUS_ID
 from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, FIXTURE_PATHS, PRESET, check_responses, run_cluster
 from .test_watch_and_export import check_case
+
+
+def check_default_aggregates(cluster, table, last_time_ms):
+    """A read without newest_ids must return every stored row, except those of the renumbered bus ADDED_BUS_ID."""
+    default_rows, stored_rows = (
+        set(zip(*cluster.exchange_json("GET", path)[table].values(), strict=True))
+        for path in (f"/v1/aggregates?table={table}&to={last_time_ms}{query}" for query in ("", "&newest_ids=false"))
+    )
+    assert {element_id for _, element_id, *_ in stored_rows - default_rows} <= {ADDED_BUS_ID}
 
 
 @pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: str(path.relative_to(FIXTURE_DIRECTORY)))
@@ -20,6 +30,9 @@ def test_stored_responses_are_unchanged(path, gridse_binary, run_gridse, tmp_pat
         archive.extractall(tmp_path)
     with run_cluster(gridse_binary, tmp_path) as cluster:
         check_responses(cluster, tmp_path)
+        if (aggregates_file := tmp_path / "aggregates.json").exists():
+            for table, last_time_ms, _ in json.loads(aggregates_file.read_text()):
+                check_default_aggregates(cluster, table, last_time_ms)
     run_gridse("backup", "verify", tmp_path / "backup")
 
 
