@@ -400,3 +400,13 @@ An independent tester read the changed tests of b82b1103, 0fb3fb81, 61e6b8a2, 02
 | `RenumberedReadsTest` replaces `RowsFollowTheirElementsThroughARenumbering` | As strict for the new default. It compares with the history instead of an earlier read, and adds the activation's interval |
 | `test_renumbered_views.py` replaces `test_trend_omits_the_snapshots_of_an_earlier_model` | Stricter: it fails if a trend shows the other bus's value, or omits the earlier model |
 | "the device reports closed", and `terminals` in `expect_doubt` | As strict. Both still compare the whole text or object |
+
+## Review of the throttled etcd clients and the withdrawal of feeders
+
+An independent tester read the tests of afb3eb7c, 51f2bc2a and aeb48a8d.
+
+| Change | Verdict |
+|---|---|
+| `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` is removed | Justified: the option that it tested is gone, and another test covers the handover of a slow leader |
+| `OverloadedWorkersOfOneAreaCostNoSnapshot` and `LateSourcesDoNotProlongShedding` are no longer expected to fail | Stricter: their bodies are unchanged |
+| The fixtures of `isolation_test.cpp` and `area_loads_test.cpp` have further options | As strict: all are off by default |

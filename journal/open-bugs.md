@@ -75,4 +75,4 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.
 - A bus with one backfed phase has no loadings in a study. `gridse power-flow` converges to another solution on transmission cases whose generators hold their voltage; the import warns.
 - A wrong switch state near an area's border once left 124 buses 0.008 pu off, and once two buses 1.017 pu, also in one area and in f6a69a79.
-- Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline.
+- Two of 20,000 simulator seeds of the recovered work, 90000042 and 90010157, exceeded the limit on the wait, within the deadline. So did 600156 with `--areas`, at the partition of a coordinator during a switching storm.

@@ -102,7 +102,8 @@ class EtcdClient::Implementation {
 
     EtcdHttpClient gateway;
     bool is_probe_pending = false;
-    std::multiset<net::Duration> attempt_times;  // of the unanswered ones
+    // The unanswered attempts: `term_` and the time at which each was sent.
+    std::multiset<std::pair<std::uint64_t, net::Duration>> attempts;
   };
 
   void wait_for_timeout(CallId id, int remaining_step_count) {
@@ -200,7 +201,7 @@ class EtcdClient::Implementation {
       const std::size_t index =
           *std::ranges::find_if(ranking, [this](std::size_t other) { return !probed_members_.contains(other); });
       probed_members_.insert(index);
-      if (!members_[index].is_probe_pending && can_send_attempt(members_[index])) {
+      if (!members_[index].is_probe_pending) {
         probe_member(index);
         return;
       }
@@ -265,9 +266,13 @@ class EtcdClient::Implementation {
     }
   }
 
+  // A healthy follower answers a dropped proposal only after 5 s. So the attempts of earlier terms are never overdue,
+  // and count only toward twice the call limit.
   [[nodiscard]] bool can_send_attempt(const Member& member) const {
-    const std::multiset<net::Duration>& times = member.attempt_times;
-    return times.empty() || (times.size() < get_call_limit() && get_steady_time() - *times.begin() <= options_.timeout);
+    const auto current = std::ranges::subrange(member.attempts.lower_bound({term_, {}}), member.attempts.end());
+    return member.attempts.size() / 2 < get_call_limit() &&
+           std::cmp_less(std::ranges::distance(current), get_call_limit()) &&
+           (current.empty() || get_steady_time() - current.front().second <= options_.timeout);
   }
 
   void send_attempt(CallId id, std::size_t member_index) {
@@ -276,16 +281,16 @@ class EtcdClient::Implementation {
     if (can_send_attempt(member) && call.pending_members.size() < kPendingAttemptLimit &&
         call.pending_members.insert(member_index).second) {
       member.gateway.post_json(kTransactionPath, call.request, options_.connection_timeout,
-                               [this, id, member_index,
-                                entry = member.attempt_times.insert(get_steady_time())](const GatewayResult& response) {
+                               [this, id, member_index, entry = member.attempts.emplace(term_, get_steady_time())](
+                                   const GatewayResult& response) {
                                  if (response.body) {
-                                   backoff_.record_response(get_steady_time() - *entry);
+                                   backoff_.record_response(get_steady_time() - entry->second);
                                    ++consecutive_response_count_;
                                  } else {
                                    backoff_.record_failure();
                                    consecutive_response_count_ = 0;
                                  }
-                                 members_[member_index].attempt_times.erase(entry);
+                                 members_[member_index].attempts.erase(entry);
                                  handle_response(id, member_index, response);
                                });
     }

@@ -27,7 +27,7 @@ namespace gridse::storage {
 struct EtcdThrottling {
   // Selects the preferred member.
   std::size_t client_index = 0;
-  // Of the calls that have left the queue, and of the unanswered attempts on one member.
+  // Of the calls that have left the queue, and of the unanswered attempts on one member in one Raft term.
   std::size_t call_limit = 1;
   // The arguments of RequestBackoff.
   net::Duration latency_limit{0};
@@ -42,7 +42,7 @@ struct EtcdClientOptions {
   // What the distance to the members adds to a transaction, and so to the delay before its first hedge.
   net::Duration transit_duration{0};
   // How long a request keeps its connection, if that is longer than `timeout`. A member gets no further transaction
-  // while one is older than `timeout`, so that an overloaded member is not sent ever more TLS handshakes.
+  // while one of the current Raft term is older than `timeout`, because each would cost it a TLS handshake.
   net::Duration connection_timeout{0};
   // Ends that earlier if the member's machine is unreachable, so that the member is used soon after it returns.
   std::optional<net::Duration> acknowledgement_timeout;

@@ -103,6 +103,40 @@ TEST_F(EtcdThrottlingTest, CallsThatExpireInTheQueueAreNeverSent) {
   }
 }
 
+// Both members have forwarded proposals to the failed leader.
+TEST_F(EtcdThrottlingTest, UnansweredAttemptsOfAnEarlierTermBlockNoMember) {
+  options_.urls.resize(2);
+  options_.connection_timeout = 10min;
+  options_.timeout = 200ms;
+  options_.hedge_delay = options_.throttling->max_interval = 10ms;
+  EtcdClient client(loop_, options_);
+  ASSERT_TRUE(run_puts_until_member_is_used(client, 0));
+  members_[0].answers_transactions = members_[1].answers_transactions = false;
+  const auto deadline = std::chrono::steady_clock::now() + 1min;
+  while ((members_[0].unanswered_requests.empty() || members_[1].unanswered_requests.empty()) &&
+         std::chrono::steady_clock::now() < deadline) {
+    run_puts(client, 2);
+  }
+  EXPECT_EQ(run_puts(client, 2), 0);
+  ++term_;
+  members_[0].answers_transactions = true;
+  EXPECT_TRUE(run_puts_until_member_is_used(client, 0));
+}
+
+TEST_F(EtcdThrottlingTest, ElectionsAtMostDoubleTheUnansweredAttempts) {
+  options_.urls.resize(1);
+  options_.connection_timeout = 10min;
+  options_.timeout = 100ms;
+  options_.hedge_delay = options_.throttling->max_interval = 10ms;
+  members_[0].answers_transactions = false;
+  EtcdClient client(loop_, options_);
+  for (int election = 0; election < 6; ++election) {
+    ++term_;
+    EXPECT_EQ(run_puts(client, 2), 0);
+  }
+  EXPECT_LE(members_[0].transaction_count, 2 * options_.throttling->call_limit);
+}
+
 TEST_F(EtcdThrottlingTest, CallsBeyondTheLimitWaitForTheirTurn) {
   options_.hedge_delay = options_.throttling->latency_limit = options_.timeout = 10min;
   EtcdClient client(loop_, options_);
