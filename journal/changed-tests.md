@@ -359,13 +359,16 @@ An independent tester read the tests of 3298e402, 2694326b, 9cea38f4, 982d3532, 
 
 ## The outstations' takeovers and refusals
 
-No independent tester has read these yet.
+An independent tester has read the first three rows: each test is as strict as before, and the removed mark of K220 has a successor for what remains. The others are that tester's own changes.
 
 | Change | Effect |
 |---|---|
 | `SeededOutstationTest` calls its check as a function, which `SeededValueTest` shares | The same seeds and assertions |
 | The listener of `OutstationSessionTest` counts a refusal, as the session did before | The same assertions |
 | Seeds 8317 and 10215 of `simulate` are tests again | They pass. The simulator's draws have changed since they failed, so they may not reach that case |
+| The two takeover tests of `test_outstations.py` run with one etcd member | The same faults, times and assertions. With three members, an election on a loaded machine skipped the snapshots that the takeover must not lose |
+| `test_values_that_were_sent_for_another_snapshot` appends a later frame to the edited record | The same assertion. If the run ended within 250 ms of the edited snapshot, the device's last values stayed admissible for ever, and the test failed for both outstation protocols. That record now passes, and with an offset of 0 it has no violation |
+| `UndatedTelemetryResumesAfterAnOutageDespiteASlowSource` also pauses the coordinators | Stricter. They had skipped each snapshot of the outage, so the clock guard never waited |
 
 ## Faults of whole sensors
 

@@ -42,6 +42,8 @@ A device's time that agrees ends the wait at once. The waiting gateway asks all 
 
 - Sources with the same wrong time confirm it, and so does the lack of any source with a time: an outage of that length gives the same inputs.
 - If all gateways restart over a minute into a step, the sources look like slow ones after an outage, and the gateways' own frames confirm the wrong time.
+- K620, found by an independent tester: all nodes were paused for 80 s, and an IEC 104 event from 5 s into the pause waited in the socket. The first estimate followed 61.5 s after the pause, and 6.9 s without the event.
+  A shorter contradiction would let the gateways' frames confirm a real step between two events of a quiet outstation, which costs the whole step. No other fix was tried.
 - After an outage of over a minute, a shortened retention applies only with the next frame, because commit records carry it.
 - Clocks that slew, or step by less than a minute at a time, are followed.
 - An undated change in the gap can apply to the first snapshot after it although that began up to 1.4 s earlier.

@@ -20,4 +20,7 @@ a tenth of the steps are that small, so about 88% of such points have shown it a
 
 **Cost.** A sensor with a deadband that stops behind a working outstation is believed, as it is without polls: both send the same bytes. Each new connection learns the steps again.
 
+**What remains** (K260). An independent tester's load stepped by 45 to 80 kW, and sometimes by 5 kW. That refuted its deadband, so it was frozen at the third poll at rest.
+In the same run a voltage with steps of 20 to 26 V was not frozen in 18 polls, and a noisy meter that stopped was frozen at once.
+
 **Tests.** `DeadbandTest`, `FreezeDetectorTest.RepetitionsWithinADeadbandOnlyLengthenTheUsualInterval`. `PollInEachPeriodMeasuresAValueThatChangesInEach` guards against the first fix.

@@ -12,6 +12,7 @@ REASONS = {
     "OverloadedStoresOfOneAreaCostNoSnapshot": "an area's manifest waits in the queues of its stores",
     "CorrectedSignOfAStatusIsApplied": "the retained report has the time of the logged one",
     "ChangeAfterAFrameHasLeftEndsItsHolds": "only the gateway ends a hold",
+    "OneBufferedFrameDoesNotProlongAnOutage": "its time looks like that of a source during a clock step",
 }
 # Of the tests that are not in roles_test.
 EXECUTABLE_NAMES = {
@@ -19,6 +20,7 @@ EXECUTABLE_NAMES = {
     "OverloadedStoresOfOneAreaCostNoSnapshot": "api_test",
     "CorrectedSignOfAStatusIsApplied": "api_test",
     "ChangeAfterAFrameHasLeftEndsItsHolds": "api_test",
+    "OneBufferedFrameDoesNotProlongAnOutage": "api_test",
 }
 
 

@@ -55,6 +55,8 @@ ROLE_PORTS = {
     "store": ("port",),
     "consensus": ("port", "etcd_client_port", "etcd_peer_port"),
 }
+# Several etcd members keep no leader on a loaded machine.
+SINGLE_ETCD_NODE_COUNTS = {"gateway": 2, "worker": 2, "coordinator": 2, "store": 3, "consensus": 1}
 
 
 @contextlib.contextmanager

@@ -10,13 +10,11 @@ import pandas as pd
 import pytest
 
 from .harness import SMALL_PRESET, TIMEOUT_S, wait_until
-from .release_fixture import run_cluster
+from .release_fixture import SINGLE_ETCD_NODE_COUNTS, run_cluster
 
 FIELD = ("--conditions", "field")
 # The cluster's period is 100 ms. A round takes six samples, one every ten periods, so only those snapshots get frames.
 REPLAY_OPTIONS = (*FIELD, "--period-ms", 1000, "--deadline-ms", 7000)
-# Several etcd members keep no leader on a loaded machine.
-NODE_COUNTS = {"gateway": 2, "worker": 2, "coordinator": 2, "store": 3, "consensus": 1}
 
 
 @pytest.fixture
@@ -27,7 +25,9 @@ def start_cluster(gridse_binary, tmp_path):
             directory = tmp_path / name
             directory.mkdir()
             shutil.copy(network, directory / "input.json")
-            return stack.enter_context(run_cluster(gridse_binary, directory, backup, node_counts=NODE_COUNTS))
+            return stack.enter_context(
+                run_cluster(gridse_binary, directory, backup, node_counts=SINGLE_ETCD_NODE_COUNTS)
+            )
 
         yield run_up
 

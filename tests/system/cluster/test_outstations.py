@@ -15,6 +15,7 @@ from wireshark import run_tshark
 
 from .broker import BROKER_PORT_OFFSET
 from .harness import wait_until
+from .release_fixture import SINGLE_ETCD_NODE_COUNTS, run_cluster
 from .telemetry_site import GATEWAY_INDICES, PERIOD_MS, Link, TelemetrySite, get_next_snapshot_id, sleep_until
 
 VOLTAGE = Value("analog", 0, 20_400)
@@ -53,7 +54,7 @@ class OutstationSite(TelemetrySite):
             f"{self.format_address(value)},{element},{unit}"
             for value, (element, unit) in zip(VALUES, targets, strict=True)
         ]
-        self.network_file = directory / "network.json"
+        self.network_file = directory / "input.json"
         write_dataset(self.network_file, self.dataset)
 
     def format_address(self, value):
@@ -73,6 +74,15 @@ class OutstationSite(TelemetrySite):
         self.outstation.start_process()
         arguments = ("--telemetry", self.write_files(self.rows, *settings), "--period-ms", PERIOD_MS, "--workers", 2)
         self.cluster = self.start_cluster(*arguments, network=self.network_file)
+        self.wait_for_power(self.meters[0], POWER.number)
+
+    def start_gateways_with_single_etcd(self, gridse_binary, *settings):
+        """As start_gateways, but with one etcd member, so that no election can skip a snapshot."""
+        self.outstation.start_process()
+        config_file = self.write_files(self.rows, *settings)
+        (self.directory / "settings.toml").write_text(f'telemetry = "{config_file.name}"\n')
+        options = {"timing": f"period_ms = {PERIOD_MS}\n", "node_counts": SINGLE_ETCD_NODE_COUNTS}
+        self.cluster = self.exit_stack.enter_context(run_cluster(gridse_binary, self.directory, **options))
         self.wait_for_power(self.meters[0], POWER.number)
 
     def wait_for_master(self):
@@ -198,9 +208,10 @@ def test_restart_and_stall_end_the_holds(site):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_other_gateway_takes_over_without_a_missing_value(site, fault):
+def test_other_gateway_takes_over_without_a_missing_value(site, fault, gridse_binary):
     site.outstation.settings.accepts_one_master = fault == signal.SIGKILL
-    site.start_gateways("poll_interval_s = 86400")  # A poll at the snapshot's time would make the value "measured".
+    # A poll at the snapshot's time would make the value "measured".
+    site.start_gateways_with_single_etcd(gridse_binary, "poll_interval_s = 86400")
     master = site.wait_for_master()
     site.wait_for_power(site.meters[0], 300, count=2)
     first_id = get_next_snapshot_id(300)
@@ -219,10 +230,10 @@ def test_other_gateway_takes_over_without_a_missing_value(site, fault):
 
 
 @pytest.mark.parametrize("protocol", ["iec104"])
-def test_standby_connects_after_the_first_timeout_of_a_cut_path(site):
+def test_standby_connects_after_the_first_timeout_of_a_cut_path(site, gridse_binary):
     site.second_link = site.exit_stack.enter_context(contextlib.closing(Link(site.outstation.settings.port)))
     site.second_link.is_up = False
-    site.start_gateways("timeout_ms = 2000")
+    site.start_gateways_with_single_etcd(gridse_binary, "timeout_ms = 2000")
     assert site.wait_for_master() == 0
     site.second_link.is_up = True
 

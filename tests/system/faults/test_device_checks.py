@@ -86,6 +86,10 @@ def test_values_that_were_sent_for_another_snapshot(editor, protocol, offset_per
     statement = "UPDATE operations SET snapshot_id = snapshot_id + ?1, start_ms = start_ms + ?1, end_ms = end_ms + ?1"
     for source in filter(lambda source: source.protocol == protocol, read_sources(editor.record)):
         editor.record.execute_sql(f"{statement} WHERE path LIKE ?2", offset_ms, f"/v1/snapshots/%/{source.stream}")
+        # The estimate can be that of the last frame, whose values an outstation keeps unless another frame follows.
+        frames = [frame for frame in editor.record.read_operations(Kind.FRAME) if frame.path.endswith(source.stream)]
+        times = {name: getattr(frames[-1], name) + PERIOD_MS for name in ("snapshot_id", "start_ms", "end_ms")}
+        editor.record.add_operation(frames[0]._replace(**times))
     assert Check.DEVICE_VALUES in editor.find_violated_checks()
 
 

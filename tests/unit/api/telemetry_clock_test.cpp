@@ -26,6 +26,16 @@ class TelemetryClockTest : public TelemetrySiteTest {
     for (; count > 0; --count) action(begin_snapshot());
   }
 
+  // Running coordinators would skip each snapshot, and so confirm the cluster time.
+  void run_outage(Duration duration) {
+    const std::vector<std::string> coordinators = cluster.get_node_names(protocol::NodeRole::kCoordinator);
+    restart_both_gateways([&] {
+      for (const std::string& name : coordinators) simulation.get_node(name).pause();
+      simulation.run_for(duration);
+      for (const std::string& name : coordinators) simulation.get_node(name).resume();
+    });
+  }
+
   void publish_undated_voltage() { publish_text("source", fmt::format(R"({{"u":{}}})", 20'000 + (++step_ % 7))); }
 
   void post_frame(SnapshotId snapshot_id) {
@@ -68,11 +78,20 @@ TEST_F(TelemetryClockTest, FramesAtOneGatewayRefuteAStepForUndatedTelemetry) {
 
 TEST_F(TelemetryClockTest, UndatedTelemetryResumesAfterAnOutageDespiteASlowSource) {
   is_voltage_reported = false;
-  restart_both_gateways([this] { simulation.run_for(10min); });
+  run_outage(10min);
   run_snapshots(7, [this](SnapshotId snapshot_id) {
     publish_undated_voltage();
     post_frame(snapshot_id - 300'000);
   });
+  expect_current_estimate();
+}
+
+TEST_F(TelemetryClockTest, DISABLED_OneBufferedFrameDoesNotProlongAnOutage) {
+  is_voltage_reported = false;
+  const SnapshotId buffered_id = begin_snapshot() + (5 * kPeriod.count());
+  run_outage(10min);
+  post_frame(buffered_id);
+  run_snapshots(7, [this](SnapshotId) { publish_undated_voltage(); });
   expect_current_estimate();
 }
 
