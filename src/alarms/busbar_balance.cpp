@@ -15,6 +15,7 @@ using BranchKey = std::pair<Id, grid::BranchKind>;
 
 // Of the channels of a power sensor that have a reading in both cases.
 struct PowerChange {
+  Id feeder_id = 0;
   BranchKey branch;
   std::array<Id, 2> node_ids{};  // the measured end first
   double earlier_power = 0;
@@ -48,6 +49,7 @@ std::map<Id, PowerChange> list_power_changes(const calibration::Case& earlier, c
     }
     const grid::PlanBranch& branch = zone.branches[sensor.object];
     PowerChange& power = changes[sensor.id];
+    power.feeder_id = zone.feeder_id;
     power.branch = {branch.id, branch.kind};
     power.node_ids = {branch.ends[sensor.end].node_id, branch.ends[1 - sensor.end].node_id};
     power.earlier_power += earlier_power->second;
@@ -56,6 +58,26 @@ std::map<Id, PowerChange> list_power_changes(const calibration::Case& earlier, c
     ++power.channel_count;
   });
   return changes;
+}
+
+// Returns the IDs of the closed branches and of the connected loads and generators of the feeder `feeder_id`.
+std::set<Id> list_connected_elements(const calibration::Case& feeders, Id feeder_id) {
+  std::set<Id> element_ids;
+  const auto feeder = feeders.find(feeder_id);
+  if (feeder == feeders.end()) {
+    return element_ids;
+  }
+  for (const grid::ZonePlan& zone : feeder->second.plan->zones) {
+    for (const grid::PlanBranch& branch : zone.branches | std::views::filter(&grid::PlanBranch::is_closed)) {
+      element_ids.insert(branch.id);
+    }
+    for (const grid::PlanAppliance& appliance : zone.appliances) {
+      if (appliance.is_connected && appliance.kind != grid::ApplianceKind::kShunt) {
+        element_ids.insert(appliance.id);
+      }
+    }
+  }
+  return element_ids;
 }
 
 // `bus` is one that `zone` owns.
@@ -114,6 +136,11 @@ bool is_fall_unbalanced(const calibration::Case& earlier, const calibration::Cas
   const std::map<Id, PowerChange> changes = list_power_changes(earlier, later);
   const auto entry = changes.find(sensor_id);
   if (entry == changes.end() || !(-entry->second.change / entry->second.earlier_power > kSteepFallShare)) {
+    return false;
+  }
+  // A reported transfer to another feeder of the busbar leaves the power of the transformers unchanged.
+  if (const Id feeder_id = entry->second.feeder_id;
+      list_connected_elements(earlier, feeder_id) != list_connected_elements(later, feeder_id)) {
     return false;
   }
   return std::ranges::any_of(entry->second.node_ids, [&](Id node_id) {

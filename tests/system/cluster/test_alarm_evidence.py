@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gridse_check.network_builder import NetworkBuilder
-from gridse_check.reference.dataset import remove_elements, write_dataset
+from gridse_check.reference.dataset import apply_update, remove_elements, write_dataset
 from gridse_check.simulation import PowerFlow
 from small_networks import find_element
 
@@ -224,6 +224,23 @@ def test_real_recovery_clears_although_the_transformer_shows_no_fall(start_alarm
         wait_until(lambda: not has_active_alarm(cluster, later, pseudo=pseudo_ids), "the alarm has cleared")
     else:
         assert not all(has_active_alarm(cluster, later) for _ in range(3))
+
+
+def test_overload_clears_after_a_reported_transfer_to_an_unmetered_feeder(start_alarmed_cluster):
+    grid = Substation()
+    ends = [grid.add_feeder(0.1, meter_interval=100)[-1] for _ in range(2)]
+    head, section = grid.dataset["line"][0], grid.dataset["line"][22]
+    head["i_n"] = 80
+    tie_id = grid.add_line(*ends, 0.1, from_status=0)
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(grid.transformer, 1e5)
+    grid.add_power_sensor(head["id"], 2e4)
+    cluster = start_alarmed_cluster(grid.dataset, grid.simulate_readings(grid.source))
+
+    transfer = {"line": [{"id": section["id"], "from_status": 0}, {"id": tie_id, "from_status": 1}]}
+    cluster.exchange_json("POST", "/v1/topology/changes", json={"request_id": "transfer", "update": transfer})
+    readings = PowerFlow(apply_update(grid.dataset, transfer)).simulate_readings(np.random.default_rng(1))
+    wait_until(lambda: not has_active_alarm(cluster, readings), "the alarm has cleared")
 
 
 def test_small_overload_that_only_a_doubted_head_sensor_shows_raises_an_alarm(start_alarmed_cluster):
