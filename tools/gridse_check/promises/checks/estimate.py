@@ -17,6 +17,7 @@ from gridse_check.promises.checks.inputs import (
     read_sent_frames,
 )
 from gridse_check.promises.checks.phases import compare_phase_flows, compare_phases, recompute_estimate
+from gridse_check.promises.checks.steps import check_steps
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
 from gridse_check.promises.checks.telemetry import check_device_values, read_sources
@@ -99,6 +100,7 @@ def _check_readings(
     if sources := read_sources(record):
         return check_device_values(record, grid, sources, frames, inputs, findings)
     check_inputs(grid, frames, inputs, findings)
+    check_steps(record, grid, inputs, findings)
     received_ids = {*inputs["readings"]["id"], *frozen_ids}
     check_missing_streams(grid, publication.switch_state, frames, estimate, received_ids, findings)
     return frames

@@ -62,7 +62,7 @@ def _list_sent_values(frames: FramesByStream, channels: set[Channel]) -> set[tup
     }
 
 
-def _has_earlier_load(record: Record, run: Run) -> bool:
+def has_earlier_load(record: Record, run: Run) -> bool:
     changes = (change for page in record.read_responses(Kind.TOPOLOGY_LOG) for change in page["changes"])
     return any(change["recorded_time_ms"] < run.first_snapshot_id - run.period_ms for change in changes)
 
@@ -77,7 +77,7 @@ def check_frozen_sensors(record: Record, snapshot_id: int, frames: FramesByStrea
     frozen_ids = {sensor_id for sensor_id, _ in channels}
     run = record.read_run()
     is_early = snapshot_id in run.snapshot_ids[:UNPROVABLE_SNAPSHOT_COUNT]
-    if not frozen_ids or (is_early and _has_earlier_load(record, run)):
+    if not frozen_ids or (is_early and has_earlier_load(record, run)):
         return frozen_ids
     values = _list_sent_values(frames, channels)
     unproven = {channel for channel, _ in values}
