@@ -413,3 +413,12 @@ An independent tester read the tests of afb3eb7c, 51f2bc2a and aeb48a8d.
 | `HandoverPolicyTest.BurstOfALargeClustersRequestsIsNoSlowness` is removed | Justified: the option that it tested is gone, and another test covers the handover of a slow leader |
 | `OverloadedWorkersOfOneAreaCostNoSnapshot` and `LateSourcesDoNotProlongShedding` are no longer expected to fail | Stricter: their bodies are unchanged |
 | The fixtures of `isolation_test.cpp` and `area_loads_test.cpp` have further options | As strict: all are off by default |
+
+## Review of the steps, the busbar's balance and floating banks
+
+| Change | Verdict of an independent tester |
+|---|---|
+| `test_outage_of_all_generators_is_covered` (K280) estimates a batch | The same assertion and two more, but an easier input. The single snapshot is still wrong; it is K110, whose row names outages without a step. K630 has the ways to lose a step |
+| K282's test moved into `CASES` | As strict, with a second circuit |
+| `test_overload_clears_when_the_transformer_confirms_the_head_sensor` | Stricter: the former expected failure must pass, and has a control |
+| The promise checker accepted an outage's error bars with any listed step | Loosened. `check_steps` now compares the step of a `sym_power_sensor` with the recorded frames. Other sensors, per-phase networks, scopes and telemetry remain unverified |

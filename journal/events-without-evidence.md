@@ -71,6 +71,19 @@ A threshold of 1.5 times the largest recent change was tried first. Under white 
 - Growth of the other loads by two thirds of the step reads like the load's return. Any reported switching in the feeder ends a step too.
 - A flow with a loop or another feeder beyond it, as in all but the last part of a split feeder: a switching there would not change its digest.
 - A bus that the substation shares keeps its sigma. That shows only if the head opens, and its reading is then missing.
-- An exported case lacks the steps. The promise checker accepts an outage's error bars in a feeder for which `/inputs` lists one, and does not check the step or the fit.
+- An exported case lacks the steps. The promise checker accepts an outage's error bars in a feeder for which `/inputs` lists one. It checks the size of a balanced power's step against the frames, but not the fit.
 
 **Tests.** `test_flow_steps.py`, `test_outage_of_all_generators_is_covered`, `StepDetectorTest` and `FlowStepsTest`.
+
+## Review of the steps
+
+An independent tester simulated a tree of 41 buses with one head sensor, for 600 snapshots and three seeds each. No bus ever lost its supply.
+
+| Trace | Snapshots with an outage's error bars | Buses, at most | Longest run |
+|---|---|---|---|
+| Drifting loads; clouds over solar plants, with and without meters or reactive power | 0% | 0 | 0 |
+| Appliances that switch at random | 0, 15 and 0% | 37 | 42 |
+| One plant of 15% of the load, which switches every 200 snapshots on average | 40, 50 and 63% | 32 | 371 |
+
+The last row is K632. In clusters, undervoltage alarms began and cleared as without steps, but no trial had a violation at widened buses alone that the earlier executable found.
+A step outlasted a restart of both gateways and a restore, and every audit confirmed it. K630 and K631 are what did not hold.

@@ -13,6 +13,7 @@
 | Bug | What is known |
 |---|---|
 | K110, K111 | Within one snapshot, no output is true of both states without wide error bars on flawless networks. [Steps](events-without-evidence.md) now cover three quarters of the outages. The rest, taps and joints change no reading beyond its noise |
+| K630, K631, K632 | [Limits of the steps](events-without-evidence.md#review-of-the-steps). No fix has been tried. A step would need its subtree to outlast a switching, the frames' format a field for it, and the loads' meters a history |
 | K240 | What remains of [accuracy-10](bugs/failed-flow-sensor-clears-overload.md): the balance of the busbar needs powers. On overloaded cores one of its alarms still cleared once, without a test; stale zones are the guess |
 | K570 | What remains of [accuracy-7 and K330](bugs/reversed-head-sensor.md) |
 | K615, K616 | What remains of [accuracy-7 near peak load, and of K331](bugs/reversed-head-sensor.md#what-an-independent-tester-found) |

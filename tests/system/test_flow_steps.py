@@ -1,8 +1,11 @@
 """Outages that only the earlier snapshots of a batch show, and the steps that show none."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder
@@ -139,3 +142,64 @@ def test_outage_is_covered_in_a_feeder_with_generators(case):
     feeder.add_snapshots(1, feeder.open_line(15))
 
     assert feeder.list_covered_nodes(case)[0] >= set(feeder.nodes[16:])
+
+
+def expect_known_issue(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "later_event",
+    [
+        "none",
+        pytest.param("reported_switching", marks=expect_known_issue("K630: any switching ends the step")),
+        pytest.param("load_growth", marks=expect_known_issue("K630: growth counts as the load's return")),
+    ],
+)
+def test_outage_stays_covered_after_an_event_elsewhere(case, later_event):
+    feeder = create_feeder()
+    outage = feeder.open_line(15)
+    disconnection = {"sym_load": [{"id": feeder.loads[feeder.nodes[2]], "status": 0}]}
+    feeder.add_snapshots(2, outage)
+    for index in range(1, 13):
+        if later_event == "reported_switching":
+            feeder.add_snapshots(1, outage | disconnection, disconnection)
+        else:
+            factor = 1 + 0.03 * min(index, 10) * (later_event == "load_growth")
+            feeder.add_snapshots(1, outage | feeder.scale_loads(feeder.nodes[1:], factor))
+
+    assert feeder.list_covered_nodes(case)[-1] >= set(feeder.nodes[16:])
+
+
+@pytest.mark.parametrize(
+    "node_count", [520, pytest.param(5200, marks=expect_known_issue("K630: another part is beyond the sensor"))]
+)
+def test_outage_is_covered_in_a_long_feeder(case, node_count):
+    """The planner splits the longer one."""
+    network = NetworkBuilder()
+    nodes = [network.add_node() for _ in range(node_count)]
+    lines = [network.add_line(*ends, length_km=0.001) for ends in pairwise(nodes)]
+    network.add_source(nodes[0])
+    network.add_voltage_sensor(nodes[0])
+    network.add_power_sensor(lines[0])
+    for node in nodes[node_count // 20 - 1 :: node_count // 20]:
+        network.add_load(node)
+    opening = {"line": [{"id": lines[3 * node_count // 4], "from_status": 0}]}
+    flows = [PowerFlow(network.dataset)] * NORMAL_SNAPSHOT_COUNT + [PowerFlow(apply_update(network.dataset, opening))]
+    rng = np.random.default_rng(1)
+    case.write_files(network.dataset, [flow.simulate_readings(rng) for flow in flows])
+
+    estimate = case.estimate_files()[-1]
+
+    assert nodes[-1] in estimate.suspect_node_ids or estimate.elements[nodes[-1]]["u_sigma_pu"] > 0.15
+
+
+@expect_known_issue("K632: a load's meter has no steps")
+def test_stop_of_a_metered_load_covers_no_other_node(case):
+    feeder = HeadMeteredFeeder()
+    plant = feeder.add_load(feeder.nodes[2], 1.5e6 + 5e5j)
+    feeder.add_power_sensor(plant)
+    feeder.add_snapshots(NORMAL_SNAPSHOT_COUNT)
+    feeder.add_snapshots(1, {"sym_load": [{"id": plant, "p_specified": 3e5, "q_specified": 1e5}]})
+
+    assert not any(feeder.list_covered_nodes(case))
