@@ -422,3 +422,7 @@ An independent tester read the tests of afb3eb7c, 51f2bc2a and aeb48a8d.
 | K282's test moved into `CASES` | As strict, with a second circuit |
 | `test_overload_clears_when_the_transformer_confirms_the_head_sensor` | Stricter: the former expected failure must pass, and has a control |
 | The promise checker accepted an outage's error bars with any listed step | Loosened. `check_steps` now compares the step of a `sym_power_sensor` with the recorded frames. Other sensors, per-phase networks, scopes and telemetry remain unverified |
+
+## Independent check of the full backup disk
+
+`test_shorter_retention_frees_a_full_backup_disk` is as strict: its assertions, free space and workload are unchanged. The added wait establishes the new precondition of a deletion, and `test_disk_without_free_space_is_freed_of_aggregated_estimates_only` covers unaggregated estimates.

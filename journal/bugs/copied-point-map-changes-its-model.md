@@ -21,3 +21,11 @@ Cost: one etcd key per distinct own map, and one read when a gateway starts. Act
 A map that is edited but keeps the old IDs is still read with the active model's, as the manual says. So is any copy whose cluster has not yet run on this release.
 
 Tests: `tests/unit/api/point_map_copy_test.cpp`, and `RestoreKeepsAcceptedLossesAndThePointMapsModels` in `backup_test.cpp`.
+
+Open, as K635: a second tester activated map A, a renumbering, map B and then A again. That was accepted, and the east breaker opened the west line, because an activation records no digest.
+Reading every earlier map would make an activation's cost unbounded. The activation should write the map's key; that was not tried.
+
+## The first start after an upgrade
+
+The same tester upgraded a renumbered 0.4.0 cluster of `gridse up --telemetry`. That start rewrote the map before its model was recorded, so the east breaker opened the west line under a healthy status.
+`gridse up` no longer rewrites an unchanged map. Test: `test_restart_keeps_the_modification_time_of_an_unchanged_point_map`.

@@ -55,7 +55,9 @@ std::vector<fs::path> delete_unlisted_machines(const fs::path& site, const Clust
   const std::set<std::string> hosts = list_hosts(config);
   std::vector<fs::path> directories;
   for (const fs::path& directory : fs::directory_iterator(site / "machines")) {
-    if (!hosts.contains(directory.filename()) && fs::exists(directory / kMachineFileName)) {
+    // If `gridse start` has run in `directory`, it may contain the only copy of the nodes' data.
+    const bool has_node_data = config.data_directory.is_relative() && fs::exists(directory / config.data_directory);
+    if (!hosts.contains(directory.filename()) && fs::exists(directory / kMachineFileName) && !has_node_data) {
       directories.push_back(directory);
     }
   }

@@ -315,7 +315,12 @@ fs::path copy_telemetry_files(const fs::path& path, const fs::path& output_direc
   constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
   const auto copy_named_file = [&](toml::table& table, std::string_view key, std::string_view file_name) {
     if (const std::optional<std::string> source_path = table[key].value<std::string>()) {
-      write_file_atomically(output_directory / file_name, read_file(path.parent_path() / *source_path), kWriteOptions);
+      const std::string content = read_file(path.parent_path() / *source_path);
+      const fs::path target = output_directory / file_name;
+      // Until the cluster has recorded the model of a point map, its modification time selects that model.
+      if (file_name != kPointMapFileName || !fs::exists(target) || read_file(target) != content) {
+        write_file_atomically(target, content, kWriteOptions);
+      }
       table.insert_or_assign(key, file_name);
     }
   };

@@ -8,6 +8,7 @@ import pytest
 
 from gridse_check.reference.dataset import parse_scenarios
 
+from .broker import write_broker_config
 from .release_fixture import FIXTURE_DIRECTORY, run_cluster
 
 LINE_COUNT = 12
@@ -129,3 +130,25 @@ def test_replayer_accepts_a_model_without_a_line_that_was_switched_before(start_
     run_gridse("model", "activate", *access, tmp_path / "new.json")
 
     assert "does not fit" not in run_gridse(*replay).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K635: only the active point map's model is known")
+def test_earlier_point_map_is_refused_after_a_renumbering(start_cluster, broker, run_gridse, tmp_path):
+    old_id = write_network(tmp_path / "old.json", LINE_COUNT + 1, has_names=True)[9]
+    new_id = write_network(tmp_path / "new.json", LINE_COUNT + 2, has_names=True)[9]
+    config_file = write_broker_config(tmp_path, broker.port)
+
+    def write_point_map(topic, line_id):
+        (tmp_path / "points.csv").write_text(f"address,sensor,unit\nmeters/{topic}#position,{line_id},from_status\n")
+
+    write_point_map("initial", old_id)
+    cluster = start_cluster("--workers", 2, "--telemetry", config_file, network=tmp_path / "old.json")
+    access = ("--cluster", cluster.cluster_file)
+    write_point_map("breaker", old_id)
+    run_gridse("points", "activate", *access, config_file)
+    run_gridse("model", "activate", *access, tmp_path / "new.json")
+    write_point_map("breaker", new_id)
+    run_gridse("points", "activate", *access, config_file)
+    write_point_map("breaker", old_id)
+    refusal = run_gridse("points", "activate", *access, config_file, "--dry-run", check=False)
+    assert "a later model has renumbered" in refusal.stderr

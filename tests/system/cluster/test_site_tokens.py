@@ -162,3 +162,15 @@ def test_replaced_machine_gets_no_new_token(run_gridse, network_file, base_port,
     assert "Deleted" in run_gridse("rotate", "token", site, "--offline").stderr
     copy_site(site)
     assert sorted(path.name for path in tmp_path.glob("127.*")) == ["127.0.0.2", "127.0.0.3", "127.0.0.9"]
+
+
+def test_node_data_in_the_directory_of_a_replaced_machine_is_kept(run_gridse, network_file, base_port, tmp_path):
+    site = tmp_path / "site"
+    arguments = ("--hosts=127.0.0.2,127.0.0.3,127.0.0.4", "--network", network_file, "--base-port", base_port)
+    run_gridse("init", "--retention=1d", *arguments, "--output", site)
+    node_directory = site / "machines/127.0.0.4/data/store-2"
+    node_directory.mkdir(parents=True)
+    run_gridse("reconfigure", site, "--offline", "--replace", "127.0.0.4=127.0.0.9")
+    assert node_directory.exists()
+    run_gridse("rotate", "token", site, "--offline")
+    assert node_directory.exists()

@@ -111,3 +111,13 @@ def test_backup_has_the_files_but_no_secret(site, run_gridse, start_cluster, tmp
             PASSWORD.encode() in path.read_bytes() for path in (tmp_path / directory).rglob("*") if path.is_file()
         )
     run_gridse("points", "activate", tmp_path / "export/telemetry.toml", "--cluster", site.cluster.cluster_file)
+
+
+def test_restart_keeps_the_modification_time_of_an_unchanged_point_map(site):
+    """That time selects the model of the map's IDs in the first start after an upgrade from 0.4.0."""
+    (installed_map,) = site.cluster.directory.rglob("points.csv")
+    modification_time_ns = installed_map.stat().st_mtime_ns
+    site.cluster.stop_process()
+    site.cluster.start_process()
+    site.cluster.wait_until_ready()
+    assert installed_map.stat().st_mtime_ns == modification_time_ns
