@@ -198,16 +198,18 @@ class MeterReader {
                            : "");
     }
     const TimeZone& zone = options_.time_zone;
-    const std::int64_t local_ms = timestamp->time_ms;
+    // A meter's clock or a spreadsheet's rounding gives 08:59:59, which would overlap the previous interval.
+    const std::int64_t local_ms = (timestamp->time_ms + (kMinuteMs / 2)) / kMinuteMs * kMinuteMs;
     const std::optional<std::int64_t> first_ms = timestamp->has_zone ? local_ms : zone.find_unix_time_ms(local_ms, 0);
     // It would hide the data that follows, until that date.
     if (first_ms ? *first_ms > options_.time_ms : local_ms > zone.get_local_time_ms(options_.time_ms)) {
       throw InputError("{:?} is in the future; check the time zone", text);
     }
-    // A meter without daylight saving also reports the hour that the zone skips.
+    // A meter without daylight saving also reports the hour that the zone skips. Its last interval continues in the
+    // next hour's second set of slots, because the interval before the skipped hour continues in the first.
     const std::int64_t next_hour_ms = local_ms + kHourMs - (local_ms % kHourMs);
     StartTimes times{first_ms ? locate_start(zone, *first_ms)
-                              : StartTime{make_local_minute(local_ms, false), make_local_minute(next_hour_ms, false)}};
+                              : StartTime{make_local_minute(local_ms, false), make_local_minute(next_hour_ms, true)}};
     if (const auto last_ms = zone.find_unix_time_ms(local_ms, local_ms + (kHoursPerDay * kHourMs));
         !timestamp->has_zone && last_ms && last_ms != first_ms) {
       times.push_back(locate_start(zone, *last_ms));

@@ -138,6 +138,16 @@ TEST_F(LoadProfileTest, HourOfAnEarlierReleaseIsOneInterval) {
   EXPECT_EQ(get_power_kw(0), 6);
 }
 
+TEST_F(LoadProfileTest, RoundsAStartToTheNearestMinute) {
+  upload_rows("13,2027-01-11 09:00:01,1,,60\n13,2027-01-11 09:59:59,2,,60");
+  EXPECT_EQ(get_power_kw(0), 1);
+  EXPECT_EQ(get_power_kw(1), 2);
+}
+
+TEST_F(LoadProfileTest, AcceptsUnalignedIntervalsThroughTheHourThatDaylightSavingSkips) {
+  EXPECT_NO_THROW(upload_rows("13,2026-03-29 01:30,1,,60\n13,2026-03-29 02:30,2,,60\n13,2026-03-29 03:30,3,,60"));
+}
+
 TEST_F(LoadProfileTest, RefusesWattHoursWithoutRatedBranches) {
   network_.sym_loads[0].node = 2;
   network_.sym_loads[0].p_specified = 1e5;
