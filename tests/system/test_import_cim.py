@@ -132,12 +132,18 @@ def add_solved_states(root):
     add_state(root, "SvStatus", "ConductingEquipment", capacitor, inService="false")
 
 
+def disable_single_phase_load(root):
+    (load,) = find_objects(root, "EnergyConsumer", "vault")
+    add_state(root, "SvStatus", "ConductingEquipment", load, phase="B", inService="false")
+
+
 @pytest.mark.parametrize(
     ("edit_model", "commands"),
     [
         (invert_associations, []),
         (make_breaker_normally_open, []),
         (add_solved_states, ["solve", "set controlmode=off", "close line.tie 2", "disable capacitor.bank"]),
+        (disable_single_phase_load, ["solve", "set controlmode=off", "disable load.vault"]),
         (switch_capacitor_phase_off, ["solve", "set controlmode=off", "capacitor.single.states=[0]"]),
         (disconnect_tertiary, ["solve", "set controlmode=off", "open transformer.service 3"]),
     ],

@@ -71,9 +71,9 @@ def describe_service(equipment: CimObject) -> dict[str, Value]:
     is_in_service = equipment.get_flag("inService", equipment.get_flag("normallyInService", True))
     if states := [state for state in equipment.list_referrers("SvStatus") if "inService" in state.values]:
         flags = {state.get_flag("inService") for state in states}
-        if len(flags) > 1 or not (
-            all(flags) or all("phase" not in state.values for state in states) or len(states) == len(ALL_PHASES)
-        ):
+        phase_count = sum(len(phases) for kind, phases in equipment.referrers.items() if kind.endswith("Phase"))
+        has_all_phases = len(states) in (phase_count, len(ALL_PHASES))
+        if len(flags) > 1 or not (all(flags) or all("phase" not in state.values for state in states) or has_all_phases):
             raise equipment.make_error("its SvStatus.inService must be the same for all of its phases")
         is_in_service = flags.pop()
     return {} if is_connected and is_in_service else {"enabled": "no"}
