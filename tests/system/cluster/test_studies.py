@@ -454,6 +454,29 @@ def test_study_withholds_buses_whose_power_flow_has_another_solution(start_clien
     assert "does not reproduce their estimate" in study.assumptions[-1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K640")
+def test_study_has_the_voltage_of_a_generator_behind_a_large_angle(start_client):
+    builder = NetworkBuilder()
+    busbar, plant = builder.add_node(), builder.add_node()
+    builder.add_source(busbar, u_ref=1)
+    u_rated = builder.dataset["node"][0]["u_rated"]
+    impedance, voltage = 1 + 100j, np.exp(1j * np.radians(70))
+    builder.add_line(busbar, plant, r1=impedance.real, x1=impedance.imag, c1=0)
+    power = u_rated**2 * voltage * np.conj((1 - voltage) / impedance)
+    wattmeter_id = builder.add_power_sensor(builder.add_load(plant, power), abs(power) / 1e3)
+    voltmeter_ids = [builder.add_voltage_sensor(node) for node in (busbar, plant, plant)]
+    _, client = start_client(builder.dataset)
+    frame = {
+        "sym_voltage_sensor": {"id": voltmeter_ids, "u_measured": [u_rated] * 3},
+        "sym_power_sensor": {"id": [wattmeter_id], "p_measured": [power.real], "q_measured": [power.imag]},
+    }
+    estimate = publish_frame(client, frame)
+    if estimate.buses.u_pu[plant] != pytest.approx(1, abs=0.01):
+        pytest.fail(f"the estimate is {estimate.buses.u_pu[plant]} pu instead of 1")
+
+    assert client.run_study({}, estimate.snapshot_id).buses.u_pu[plant] == pytest.approx(1, abs=0.01)
+
+
 FUSED_FEEDER = """
 clear
 new circuit.sample basekv=12.47 pu=1.02
