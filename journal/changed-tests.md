@@ -426,3 +426,11 @@ An independent tester read the tests of afb3eb7c, 51f2bc2a and aeb48a8d.
 ## Independent check of the full backup disk
 
 `test_shorter_retention_frees_a_full_backup_disk` is as strict: its assertions, free space and workload are unchanged. The added wait establishes the new precondition of a deletion, and `test_disk_without_free_space_is_freed_of_aggregated_estimates_only` covers unaggregated estimates.
+
+An independent tester read the tests of c5c4581a to f01f17a8.
+
+| Change | Verdict |
+|---|---|
+| `RefusesAnInvalidFileWithItsRow` has `about 1` instead of `n/a` | As strict: `n/a` is a documented missing reading with its own test, and the list has three more cases |
+| `FuzzTest.MeterFile` merges the intervals of load 13 first | Stricter: 13 is the model's only load, and the merge is now fuzzed too |
+| `test_study_starts_from_an_estimate_with_a_backfed_phase` has a third case | Stricter: the first two are unchanged |
