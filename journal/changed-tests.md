@@ -434,3 +434,7 @@ An independent tester read the tests of c5c4581a to f01f17a8.
 | `RefusesAnInvalidFileWithItsRow` has `about 1` instead of `n/a` | As strict: `n/a` is a documented missing reading with its own test, and the list has three more cases |
 | `FuzzTest.MeterFile` merges the intervals of load 13 first | Stricter: 13 is the model's only load, and the merge is now fuzzed too |
 | `test_study_starts_from_an_estimate_with_a_backfed_phase` has a third case | Stricter: the first two are unchanged |
+
+## Independent check of repeated requests, gzip disconnections and failed corrections
+
+7dda7075, c065dcef and 27a9247f only add tests. They change and remove none.

@@ -70,7 +70,6 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 - With `--part`, a missing stream of any other region excuses a withheld bus beyond a tie between regions, so such hit rates can be too high.
 - A starved etcd still needs half a minute to recover beside [gateways with dozens of areas](bugs/areas-flood-etcd-with-handshakes.md).
 - Zones that stall on helper threads also block their callers.
-- With `delay_ms` 0, a feeder that an activation has moved to another area can get a second alarm after missing streams, while the first area's gateways are down. Both stay active.
 - `border_disagreement_sigma` moves by up to 0.6 when the readings change in their last bits. It feeds no flag.
 - A contradicted drop at the root shifts every border bus of both halves of the network.
 - The calibration's proposals may confuse feeders whose head line takes another's ID, as the alarms did.

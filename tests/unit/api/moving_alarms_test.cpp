@@ -1,5 +1,7 @@
 // Alarms whose feeders and elements move between areas.
 
+#include <gtest/gtest-spi.h>
+
 #include "alarms/alarm_store.h"
 #include "cluster/record_codec.h"
 #include "unit/api/substation_cluster.h"
@@ -72,8 +74,9 @@ class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCl
   }
 
   // An activation moves substation 2, with two overload alarms, from area 0 to area 1. While area 0 stores nothing, the
-  // overloads pause for `pause_count` snapshots, and end after the delay. Returns the number of alarms.
-  std::size_t count_alarms_while_earlier_area_lags(int pause_count) {
+  // overloads pause for `pause_count` snapshots, and end after the delay. With `are_readings_missing`, the pause is
+  // one of the substation's readings instead. Returns the number of alarms.
+  std::size_t count_alarms_while_earlier_area_lags(int pause_count, bool are_readings_missing = false) {
     idle_stream_names = {"0", "3"};
     start_substations(make_network({2, 3}));
     set_high_limit(1.5, 20);
@@ -86,8 +89,13 @@ class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCl
       return protocol::FaultModel::TransactionDelays{is_lost ? std::nullopt : std::optional(Duration(1))};
     };
     publish_snapshots(2);
-    idle_stream_names.insert("2");
+    if (are_readings_missing) {
+      for (Id id = get_node_id(2, -1, 0); id < get_node_id(2, 2, 0); ++id) silent_sensor_ids.insert(id);
+    } else {
+      idle_stream_names.insert("2");
+    }
     for (int count = 0; count < pause_count; ++count) publish_snapshots(1);
+    silent_sensor_ids.clear();
     idle_stream_names.erase("2");
     publish_snapshots(2 + GetParam());
     idle_stream_names.insert("2");
@@ -236,6 +244,12 @@ TEST_P(MovingAlarmsTest, AreRaisedAgainIfTheViolationReturnsWhileTheirEarlierAre
 
 TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheViolationLastsWhileTheirEarlierAreaLags) {
   EXPECT_EQ(count_alarms_while_earlier_area_lags(0), 2);
+}
+
+TEST_P(MovingAlarmsTest, AreRaisedOnceIfReadingsAreMissingWhileTheirEarlierAreaLags) {
+  const std::size_t alarm_count = count_alarms_while_earlier_area_lags(1, /*are_readings_missing=*/true);
+  // Expected failure: K645 of docs/known-issues.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarm_count, 2), "Which is: 4");
 }
 
 TEST_P(MovingAlarmsTest, AreRaisedOnceIfTheyMoveWhileTheirEarlierAreaLags) {
