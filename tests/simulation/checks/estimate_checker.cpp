@@ -236,6 +236,14 @@ std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::Pl
       recomputation.estimate.missing_streams.insert(catalog.get_stream_names()[stream]);
     }
   }
+  // A step follows from the earlier frames that its gateway has received, so only the stored inputs have it.
+  for (const protocol::Slice& slice : inputs.slices()) {
+    context_.log.increment_counter("published: slice with a step", !slice.steps().empty());
+    for (const protocol::Slice::Step& step : slice.steps()) {
+      grid::Step{.size = step.size(), .is_reactive = step.is_reactive(), .is_compound = step.is_compound()}
+          .mark_reading(readings.at(step.position()));
+    }
+  }
   return readings;
 }
 
