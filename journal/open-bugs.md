@@ -28,7 +28,8 @@
 | K320 | A gap of the [element mapping](element-mapping.md) |
 | K610 to K614 | [Gaps of the reads that follow an element](bugs/reads-after-rollbacks.md) |
 
-K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
+K615 to K617 are what remains of [accuracy-7](bugs/reversed-head-sensor.md), K331 and K516. K618 is the cost of [the observers' fix](bugs/observer-trusts-area-weights.md), and K620 that of the clock guard.
+K635 needs a digest in each activation of a point map. K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recovered work.
 
 ## Without a row or a test
 
@@ -42,6 +43,9 @@ K113 and K130 are fixed. K77, K99 and its second cause were fixed in the recover
 
 ## Costs that need another look
 
+- Per phase, a faulty lone meter above delta loads now misleads in 21 of 40 cases instead of 5, as in the balanced mode. That is the cost of [showing metered overloads](bugs/metered-overload-per-phase.md).
+- Steps widen healthy buses (K632), and the busbar's balance holds more overload alarms (K505). Neither steps nor the other changes of the estimator since `e090a386` have been timed on idle cores.
+- A day of meter data takes 25 to 41 MB instead of 17 to 26. An upload beside a build cost snapshots; measure that on idle cores.
 - The floors for drifts raised the RMS error with held readings by a third: 1.41e-3 to 1.97e-3 pu under `harsh`, and 1.11e-3 to 1.49e-3 under `field,held`. `calibration.py --tests harsh` on ten networks misses its limit, with 0.52 against 0.5. [Its parts](bugs/calm-weather-passes-for-certainty.md) are measured.
 - Held meters still make the groups' factors larger, though [within a bound](tree-arithmetic.md#held-meters). limits-2 no longer skips a snapshot.
 - An MQTT device without times that retains only some states now keeps its zones suspect (K300). An upgrade compiles the model again.
@@ -64,6 +68,9 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 
 ## Leads
 
+- With sites and five etcd members, overloaded cores gave intermittent 503s, once for 7 s; no older build was compared. Fault runs with over 30 areas on one machine, or with two tolerated failures, have not finished since the etcd client changed.
+- `up --telemetry` gives up if etcd briefly has no quorum. Single-phase CIM transformers with an `SvStatus` out of service are refused.
+- An accepted loss from snapshot 0 excuses blobs that paused stores do not return to a backup; a later backup copies them.
 - Just after a store returns, the redundancy summary names its loss as a risk to data, because its peers have not yet compared with it. No fix was tried.
 - The console judges a four-wire delta to ground, because an estimate marks only ungrounded buses. `gridse export --bus` takes the ID in each snapshot's own model.
 - Per phase, with delta windings and voltmeters only at the sources, symmetric readings give phases that [differ by up to 5e-3 pu](source-voltmeters.md#per-phase).
