@@ -68,6 +68,7 @@ At 0.5.0, seven clusters of 20 areas passed every check but `flows` (K516, since
 
 ## Leads
 
+- Abandoned gzipped requests now stay queued: after a flood of 15 s, gzipped frames timed out for 33 s instead of 13, in one run each.
 - With sites and five etcd members, overloaded cores gave intermittent 503s, once for 7 s; no older build was compared. Fault runs with over 30 areas on one machine, or with two tolerated failures, have not finished since the etcd client changed.
 - `up --telemetry` gives up if etcd briefly has no quorum. Single-phase CIM transformers with an `SvStatus` out of service are refused.
 - An accepted loss from snapshot 0 excuses blobs that paused stores do not return to a backup; a later backup copies them.
