@@ -438,3 +438,13 @@ An independent tester read the tests of c5c4581a to f01f17a8.
 ## Independent check of repeated requests, gzip disconnections and failed corrections
 
 7dda7075, c065dcef and 27a9247f only add tests. They change and remove none.
+
+## The simulator's steps, and two races of the telemetry tests
+
+An independent tester read these changes, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The simulator's recomputation [applies the stored steps](bugs/simulator-omits-steps.md) | The old check was wrong. The comparison stays exact, but **a wrong step now passes** |
+| The takeover tests have one etcd member | The old ones were wrong, since an election may skip a snapshot. The faults and assertions are the same; a takeover with several members is no longer covered |
+| `test_device_checks.py` does not edit the run's last snapshot | As strict |
