@@ -60,24 +60,18 @@ std::map<Id, PowerChange> list_power_changes(const calibration::Case& earlier, c
   return changes;
 }
 
-// Returns the IDs of the closed branches and of the connected loads and generators of the feeder `feeder_id`.
-std::set<Id> list_connected_elements(const calibration::Case& feeders, Id feeder_id) {
-  std::set<Id> element_ids;
+std::set<Id> list_closed_branches(const calibration::Case& feeders, Id feeder_id) {
+  std::set<Id> branch_ids;
   const auto feeder = feeders.find(feeder_id);
   if (feeder == feeders.end()) {
-    return element_ids;
+    return branch_ids;
   }
   for (const grid::ZonePlan& zone : feeder->second.plan->zones) {
     for (const grid::PlanBranch& branch : zone.branches | std::views::filter(&grid::PlanBranch::is_closed)) {
-      element_ids.insert(branch.id);
-    }
-    for (const grid::PlanAppliance& appliance : zone.appliances) {
-      if (appliance.is_connected && appliance.kind != grid::ApplianceKind::kShunt) {
-        element_ids.insert(appliance.id);
-      }
+      branch_ids.insert(branch.id);
     }
   }
-  return element_ids;
+  return branch_ids;
 }
 
 // `bus` is one that `zone` owns.
@@ -140,7 +134,7 @@ bool is_fall_unbalanced(const calibration::Case& earlier, const calibration::Cas
   }
   // A reported transfer to another feeder of the busbar leaves the power of the transformers unchanged.
   if (const Id feeder_id = entry->second.feeder_id;
-      list_connected_elements(earlier, feeder_id) != list_connected_elements(later, feeder_id)) {
+      list_closed_branches(earlier, feeder_id) != list_closed_branches(later, feeder_id)) {
     return false;
   }
   return std::ranges::any_of(entry->second.node_ids, [&](Id node_id) {

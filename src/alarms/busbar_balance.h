@@ -12,7 +12,7 @@ inline constexpr double kSteepFallShare = 0.2;
 
 // Whether the power that `sensor_id` measures in a line has fallen steeply, and the unmetered loads of its busbar would
 // have had to rise by most of that. False unless both cases have a power reading of each transformer that supplies it,
-// and the same switch states in the sensor's feeder.
+// and the same closed branches in the sensor's feeder.
 bool is_fall_unbalanced(const calibration::Case& earlier, const calibration::Case& later, Id sensor_id);
 
 }  // namespace gridse::alarms

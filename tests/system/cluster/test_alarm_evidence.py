@@ -243,6 +243,39 @@ def test_overload_clears_after_a_reported_transfer_to_an_unmetered_feeder(start_
     wait_until(lambda: not has_active_alarm(cluster, readings), "the alarm has cleared")
 
 
+@pytest.mark.parametrize("component", ["sym_load", pytest.param("line", marks=ABSORBED_FAULT)])
+def test_unrelated_switching_clears_no_overload_whose_sensor_has_failed(start_alarmed_cluster, component):
+    grid = Substation()
+    ends = [grid.add_feeder(0.1, meter_interval=100)[-1] for _ in range(3)]
+    heads = grid.dataset["line"][::35]
+    heads[0]["i_n"] = 80
+    grid.add_load(grid.busbar, 5e6 + 0j)
+    changes = {
+        "sym_load": {"id": grid.add_load(ends[0], 1e3 + 0j), "status": 0},
+        "line": {"id": grid.dataset["line"][34]["id"], "from_status": 0},
+    }
+    grid.add_voltage_sensor(grid.busbar, 2e-3)
+    grid.add_power_sensor(grid.transformer, 1e5)
+    sensor_ids = [grid.add_power_sensor(head["id"], 2e4) for head in heads]
+
+    def simulate_failure(dataset):
+        readings = PowerFlow(dataset).simulate_readings(np.random.default_rng(1))
+        reading = find_element(readings, sensor_ids[0])
+        reading.update({key: reading[key] / 2 for key in ("p_measured", "q_measured")})
+        return readings
+
+    cluster = start_alarmed_cluster(grid.dataset, PowerFlow(grid.dataset).simulate_readings(np.random.default_rng(1)))
+    readings = simulate_failure(grid.dataset)
+    if not all(has_active_alarm(cluster, readings) for _ in range(3)):
+        pytest.fail("the alarm has cleared before the switching")
+
+    update = {component: [changes[component]]}
+    cluster.exchange_json("POST", "/v1/topology/changes", json={"request_id": "switching", "update": update})
+
+    readings = simulate_failure(apply_update(grid.dataset, update))
+    assert all(has_active_alarm(cluster, readings) for _ in range(6))
+
+
 def test_small_overload_that_only_a_doubted_head_sensor_shows_raises_an_alarm(start_alarmed_cluster):
     grid = Substation()
     grid.add_feeder(0.1, meter_interval=100)
