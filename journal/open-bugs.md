@@ -37,6 +37,8 @@ K635 needs a digest in each activation of a point map. K113 and K130 are fixed. 
 |---|---|
 | Estimates | An outage's evidence [does not pass through a group of feeders](bugs/split-feeder-rooted-downstream.md); the error with rooftop solar on one phase, which was [not reproduced](source-voltmeters.md#per-phase); W3 to W5, W7 to W9, W11, W19, W21 to W25; J5 to J7, J9 to J12, J16 to J19, J22, J24 to J28 |
 | History | J48, which [risks no blob](substitute-copies.md); substitutes for aggregates and alarm blocks; a lost permanent blob fails every backup, also after `accept-loss`; on saturated cores the status can name intact estimates as unreadable |
+| Access | A replaced machine whose site directory has `data` keeps that directory, so `copy_site` sends it new tokens. Only the manual warns |
+| Planning | Rounding the starts of meter intervals to the minute refuses 08:00:35 and 08:15:02 as an overlap, as well as some series across a change of daylight saving |
 | Activation | Of J23, a renumbering without labels that looks like an edit |
 | Telemetry | J14, J15, J31; a paused gateway's old point map, and unknown states that no coordinator hears of. inputs-18, inputs-K23, the set-back form of inputs-K24, W15, W17, W18, W20 and J21 are [undecidable](telemetry-conditions.md); that page also has K260, K300, K580 and K581 |
 | Outages | review-11 in workers and gateways; [the first snapshots](bugs/early-cutoffs-interrupt-the-ingest.md) at 4 million buses (J37); J40 with only three stores; limits-2 with all meter streams dead |
